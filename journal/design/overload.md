@@ -71,3 +71,36 @@ causes were found, and may not be all.
    They now close a few at a time (`b1965d2`).
 2. In the one slow second that we traced, all three keepers' syncs took 14 to 18 ms at once, while another program
    wrote to the same disk. [The tail](tail-latency.md#stalls) has more of those.
+
+## The third collapse, and the tail of answered calls
+
+Offered three times its peak, a cluster on one host fell to two thirds of it, and the calls that it did answer took seconds. A study found that calling
+work late after 12 ms, and not 50, stops the fall. But on slow separate machines the looser limit already refused work with half the cores idle.
+One threshold cannot serve both, so the limit is now tight only while a lane measures that it is full, or hears so from a receiver.
+
+Each figure is one run of 3 or 4 s, on a crowded host whose speed varied by a third between runs. The cluster had 6 shards and 6 workers on 3 or 4 cores,
+and was offered three to four times its peak. So it shows a host that is short of cores, which is the hardest case for the tail.
+
+| Design | Committed a second | p99 of answered calls, ms | What it showed |
+| --- | --- | --- | --- |
+| The old rule, on 3 cores | 26,200 | 2,146 | |
+| Late after 12 ms with a floor of 64, whenever the lane works or waits for a core | 15,400 | 4,194 | Small batches cost a starved host 40% of its work. The tail was not the pool's at all |
+| The same, once the first line had drained | 15,900 | 91 | |
+| A line that is still growing when it closes is refused whole | 18,100 | 213 | That line had held 3.8 s of work, and every answer came from it |
+| 12 ms times the lane's slowdown from waiting for a core | 15,900 to 18,100 | 213 to 270 | Preemption within a pass hides most of the wait |
+| 50 ms unless the lane itself works all the time, on 4 cores, with a floor of 64 | 27,000 | 176 | |
+| **The same with a floor of 256** | 37,100 | 261 | |
+| The same with a floor of 1,024 | 39,200 | 766 | |
+| The old code, on 4 cores | 41,500 | not measured | |
+
+So a host that is short of cores cannot have both 90% of its peak and 100 ms, and we chose the rate. One shard with a core to itself, whose lane is what is full,
+committed 30,900 with a p99 of 69 ms, where the old code committed 32,200. With a floor of 6 ms of its usual work in place of 12, it committed 22,000.
+
+A call that is refused from a line may have been sent again by then, and 12,000 to 19,000 in a run ended as `unavailable` for that reason.
+So such a refusal has a reply of its own, after which the client waits for the answer to its other send.
+
+**Not built.** A leader could learn the wait of an empty queue by probing, as BBR does. Leaders that share cores would have to probe at the same moment, or each would
+take the others' queues for the network. Shrinking only while throughput holds was dropped too, since a collapse lowers throughput and would then loosen the limit.
+
+**Large states.** A call to a large state now waits in a line while its handler's runs wait for bytes, so the usual rule for lines sheds it. With states of 100 KB
+at 6,000 calls a second, the calls that got neither an outcome nor a 429 fell from 71% to none. A weight in the pool of calls was dropped, as one state of 1 MiB would fill that pool.

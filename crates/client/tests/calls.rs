@@ -455,6 +455,17 @@ fn overloaded_is_said_only_if_no_send_may_have_started() {
 }
 
 #[test]
+fn a_call_that_is_shed_from_a_line_waits_for_the_answer_to_its_resend() {
+    let mut rig = Rig::new();
+    let call = rig.submit(deposit(5));
+    rig.wait(SECOND * 6 / 10);
+    rig.reply(0, &call, Reply::Shed);
+    assert!(rig.result().is_none());
+    rig.reply(0, &call, Reply::Full);
+    assert_eq!(rig.outcome().unwrap_err(), Error::Overloaded);
+}
+
+#[test]
 fn a_cancellation_that_may_be_logged_is_not_called_overloaded() {
     let mut rig = Rig::new();
     let call = rig.submit(Question::Cancel { entity: alice(), key: "key".into(), reach: None });
@@ -496,12 +507,13 @@ fn three_calls() -> (Rig, [Call; 3]) {
     (rig, [payment, other, operators])
 }
 
-fn claims_that_nothing_ran() -> [Reply; 6] {
+fn claims_that_nothing_ran() -> [Reply; 7] {
     let (refused, message) = (Reply::refused(Refusal::BadRequest, "no".into()), "no".into());
     [
         Reply::Overloaded,
         Reply::Full,
         Reply::EntityFull,
+        Reply::Shed,
         Reply::Garbled,
         refused,
         Reply::Forbidden { message },

@@ -8,6 +8,7 @@ use twinrun_proto::view::View;
 use twinrun_proto::{Moment, Now, Seal, Sealed, Timestamp};
 
 use crate::Config;
+use crate::busy_share::BusyShare;
 use crate::peer::Peer;
 use crate::view_trust::{ViewSummary, ViewTrust};
 
@@ -22,6 +23,7 @@ pub struct Env {
     pub now: Now,
     /// When the lane last woke much later than it meant to. Nobody is blamed for silence before it.
     pub resumed_at: Moment,
+    pub busy_share: BusyShare,
     /// The time that two workers' clocks bear out, if there is one.
     pub witnessed: Option<WitnessedTime>,
     /// The time that two keepers' clocks bear out. They are compared only while that one is lacking.
@@ -48,6 +50,7 @@ impl Env {
             view,
             now,
             resumed_at: now.moment,
+            busy_share: BusyShare::default(),
             witnessed,
             keepers_time: None,
             clock_is_wrong,

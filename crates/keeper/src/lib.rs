@@ -13,6 +13,7 @@
 
 pub mod arrival;
 mod asker;
+mod busy_share;
 mod callers;
 mod config;
 mod directory;

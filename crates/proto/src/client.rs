@@ -144,6 +144,8 @@ pub enum Reply {
     AwaitsWorker,
     /// The shard has had a cold start, and its log has yet to be compared with the archive. Ask again.
     AwaitsArchive,
+    /// As `Overloaded`, for a send that has waited in line, and so may have been repeated meanwhile.
+    Shed,
 }
 
 impl Ask {
@@ -182,6 +184,10 @@ impl ToClient {
 }
 
 impl Reply {
+    pub fn is_overload(&self) -> bool {
+        matches!(self, Self::Overloaded | Self::Full | Self::EntityFull | Self::Shed)
+    }
+
     pub fn refused(why: Refusal, message: String) -> Self {
         Self::Refused { why, message }
     }
@@ -198,6 +204,7 @@ impl Reply {
             | Overloaded
             | Full
             | EntityFull
+            | Shed
             | Forbidden { .. }
             | Joined => request,
             Unavailable { .. } | NotLeader(_) | Admin(_) | Moving | Repeated | SendQueued => None,

@@ -49,7 +49,7 @@ use queue::{Queue, Work};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use retries::Retries;
-use timing::{PER_PRELUDE, PER_STEP};
+use timing::{FULL_BACKLOG, PER_PRELUDE, PER_STEP};
 use twinrun_proto::admin::{AdminAnswer, Health, LaneAsk};
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::fault::Faults;
@@ -98,6 +98,8 @@ struct Context {
     ended: Vec<Ended>,
     handovers: Vec<Handover>,
     executions: u64,
+    /// A moving average of how long workers say that their work waits to start.
+    workers_backlog_us: u64,
     rng: ChaCha12Rng,
 }
 
@@ -123,6 +125,7 @@ impl Scheduler {
             ended: Vec::new(),
             handovers: Vec::new(),
             executions: 0,
+            workers_backlog_us: 0,
             rng: ChaCha12Rng::from_seed(config.seed),
         };
         let (retries, crews, recorders, overriding, has_news) = Default::default();
@@ -167,6 +170,11 @@ impl Scheduler {
     /// Whether a copy of this run has said that its handler waits.
     pub fn is_waiting(&self, ticket: Ticket) -> bool {
         self.crews.values().any(|crew| crew.is_waiting(ticket))
+    }
+
+    /// Whether work stands in line at the workers, so that more of it would end no sooner.
+    pub fn are_workers_full(&self) -> bool {
+        Duration::from_micros(self.cx.workers_backlog_us) > FULL_BACKLOG
     }
 
     /// Whether a worker has said that this request stopped it.

@@ -83,6 +83,8 @@ pub const BUSY_PACE: Duration = us(125);
 pub const COSTLY_STEP: Duration = us(50);
 /// The most that a batch's handlers should compute, as its last run waits for all the others.
 pub const BATCH_COMPUTING: Duration = us(2500);
+/// Workers are full while their work waits this long to start, on average. That is two costly batches.
+pub const FULL_BACKLOG: Duration = ms(5);
 /// What a worker's one thread for cheap work is booked for. These three are generous guesses, so that a
 /// packed worker has time to spare. One that falls behind all the same says so in its reports.
 pub const PER_BATCH: Duration = us(20);

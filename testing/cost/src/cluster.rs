@@ -291,6 +291,7 @@ impl Cluster {
                 }
                 let sending = thread_time();
                 core.spend((sending - began).mul_f64(self.pace));
+                lane.note_pass(Duration::ZERO, (sending - began).mul_f64(self.pace));
                 if core.is_free_within_tick() {
                     send(outputs, inputs);
                     core.spend((thread_time() - sending).mul_f64(self.pace));

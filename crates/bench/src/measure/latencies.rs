@@ -99,6 +99,11 @@ impl Latencies {
         self.quantile(0.99)
     }
 
+    /// Of the calls that had no error.
+    pub fn answered(&self) -> Self {
+        Self { errors: 0, ..self.clone() }
+    }
+
     fn record_many(&mut self, micros: u64, count: u64) {
         self.micros.record_n(micros, count).expect("the histogram grows");
     }

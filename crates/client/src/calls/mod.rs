@@ -336,9 +336,9 @@ impl<T> Calls<T> {
             }
             (reply, destination) => {
                 if let (Reply::Full, Destination::Leader(shard)) = (&reply, destination) {
-                    self.throttle.note_full(shard, handler_of(&open.call.ask), now);
+                    self.throttle.note_full(shard, handler_of(&open.call.ask), open.sent_at, now);
                 } else if let (Reply::EntityFull, Ask::Invoke(call)) = (&reply, &open.call.ask) {
-                    self.full_entities.note_full(call, now);
+                    self.full_entities.note_full(call, open.sent_at, now);
                 }
                 let next = open.judge_reply(reply);
                 self.proceed(now, link, number, next);

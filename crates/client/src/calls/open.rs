@@ -238,6 +238,7 @@ impl<T> Open<T> {
             (Reply::Refused { why, message }, _) => self.refused(Error::Refused { why, message }),
             (Reply::Forbidden { message }, _) => self.refused(Error::Forbidden(message)),
             (Reply::Overloaded | Reply::Full | Reply::EntityFull, _) => self.overloaded(),
+            (Reply::Shed, _) => self.refused(Error::Overloaded),
             (Reply::Unavailable { message }, _) if self.insists => self.retry(message),
             (Reply::Unavailable { message }, _) => self.fail(Error::Unavailable(message)),
             (Reply::Garbled, _) => self.retry("the request was damaged on its way"),
@@ -373,7 +374,7 @@ impl<T> Open<T> {
 fn has_started_nothing(reply: &Reply) -> bool {
     use Reply::*;
     match reply {
-        Refused { .. } | Forbidden { .. } | Garbled | Overloaded | Full | EntityFull => true,
+        Refused { .. } | Forbidden { .. } | Garbled | Overloaded | Full | EntityFull | Shed => true,
         NotLeader(_) | Moving | AwaitsWorker | AwaitsArchive => true,
         // The send that it has joined is still live.
         Joined => true,

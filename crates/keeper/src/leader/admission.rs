@@ -19,12 +19,14 @@ use twinrun_shard::rows::KeyRow;
 use twinrun_shard::{Tables, WARM_KEYS};
 
 use super::arrivals::Arrivals;
-use super::budget::Budget;
+use super::budget::{Budget, LARGE_BYTES, Shortage};
 use super::context::Context;
+use super::invocation::Invocation;
 use super::key_expiry::{KeyExpiry, too_early};
 use super::padded_keys;
 use super::questions::{lost, out_of_reach, still_running};
 use super::queues::Queues;
+use super::read_shedding::ReadShedding;
 use super::timing::EASE_IN_FOR;
 use super::waiting_calls::WaitingCalls;
 use crate::asker::Asker;
@@ -61,6 +63,9 @@ pub struct Admission {
     arrivals: Arrivals,
     pub expiry: KeyExpiry,
     waiting: WaitingCalls,
+    pub reads: ReadShedding,
+    /// Of the disk that finds keys.
+    slow_keys: Shortage,
 }
 
 impl Admission {
@@ -71,6 +76,8 @@ impl Admission {
             arrivals: Arrivals::default(),
             expiry,
             waiting: WaitingCalls::default(),
+            reads: ReadShedding::default(),
+            slow_keys: Shortage::default(),
         })
     }
 
@@ -110,12 +117,10 @@ impl Admission {
         }
         match ask {
             EntityAsk::Invoke(request) => match check(&request) {
-                // Not `Overloaded`, which would say of a repeated key that it never started.
-                Ok(()) if self.arrivals.is_behind(cx.now()) => {
-                    let message = "too many calls wait for the disk to find their keys".into();
-                    cx.out.reply(asker, Reply::Unavailable { message });
-                }
-                Ok(()) => self.arrivals.push(asker, request),
+                Ok(()) => match self.refusal_before_lookup(cx, asker, &request) {
+                    None => self.arrivals.push(asker, request),
+                    Some(refusal) => refuse(cx, asker, request.seal(), *refusal),
+                },
                 Err(refusal) => cx.out.refuse(asker, request.seal(), *refusal),
             },
             EntityAsk::ReadAll { entities, nonce } => {
@@ -126,6 +131,12 @@ impl Admission {
                 let (bytes, read) =
                     (cx.tables.state_size(&entity)?, Item::Read { entity: entity.clone(), nonce });
                 cx.queues.loans.ask_when_back(cx.env, entity, ((asker, bytes), read), cx.out);
+            }
+            EntityAsk::Read { .. }
+                if !self.reads.admits(cx.now(), asker, cx.budget, cx.proposal) =>
+            {
+                cx.out.counters.overloaded += 1;
+                cx.out.reply(asker, Reply::Full);
             }
             EntityAsk::Read { entity, nonce } => {
                 let bytes = cx.tables.state_size(&entity)?;
@@ -190,13 +201,34 @@ impl Admission {
         Ok(())
     }
 
+    /// Calls that are refused after a lookup would use up the disk that the others need.
+    #[inline]
+    fn refusal_before_lookup(
+        &mut self,
+        cx: &mut Context,
+        asker: Asker,
+        request: &EncodedRequest,
+    ) -> Option<Box<Reply>> {
+        let is_behind = self.arrivals.is_behind(cx.now());
+        if !is_behind && !cx.tables.store.reads_often() || cx.queues.open.contains(request.id()) {
+            return None;
+        }
+        if is_behind && self.slow_keys.is_overload(cx.now())
+            || self.waiting.is_full(cx.now(), asker, request, self.arrivals.len(), cx.budget)
+        {
+            return Some(Reply::Full.into());
+        }
+        let message = "too many calls wait for the disk to find their keys";
+        is_behind.then(|| Reply::Unavailable { message: message.into() }.into())
+    }
+
     /// Admits arrivals as far as the budget allows. Their IDs are looked up together.
     pub fn poll(&mut self, cx: &mut Context, scheduler: &Scheduler) -> Result<(), Damaged> {
         let retention = cx.queues.view.retention;
         let open_dates = cx.queues.open.requests().filter_map(|request| request.key_id().date);
         self.expiry.poll(cx.env, scheduler, open_dates, retention, cx.tables, cx.proposal)?;
         for (id, reply) in self.waiting.poll(cx.env, cx.queues, cx.budget) {
-            cx.out.counters.overloaded += u64::from(matches!(*reply, Reply::Overloaded));
+            cx.out.counters.overloaded += u64::from(reply.is_overload());
             cx.turn_away(id, &reply, String::new());
         }
         let count = portion(cx.now() - self.took_office, self.arrivals.poll(cx.env, cx.tables)?);
@@ -252,14 +284,10 @@ impl Admission {
                     )
                 {
                     cx.proposal.refuse_once_proven(asker, seal, objection, cx.out);
-                } else if let Err(refusal) =
-                    self.waiting.admit(cx.env, asker, request, cx.queues, cx.budget)
+                } else if let call = new_call(cx, asker, request)?
+                    && let Err(refusal) = self.waiting.admit(cx.env, call, cx.queues, cx.budget)
                 {
-                    cx.out.counters.overloaded += u64::from(matches!(
-                        *refusal,
-                        Reply::Full | Reply::EntityFull | Reply::Overloaded
-                    ));
-                    cx.proposal.refuse(asker, seal, *refusal, cx.out);
+                    refuse(cx, asker, seal, *refusal);
                 } else if let Some(request) = needs_exemption {
                     let bytes = request.body.len();
                     cx.proposal.push_sized(Item::Keys(KeyStep::Exempt(request)), bytes);
@@ -280,6 +308,27 @@ impl Admission {
         }
         Ok(())
     }
+}
+
+#[inline]
+fn new_call(
+    cx: &mut Context,
+    asker: Asker,
+    request: EncodedRequest,
+) -> Result<Invocation, Damaged> {
+    let mut call = Invocation::of_call(request, asker, cx.now());
+    if cx.budget.payloads.has_met_large_state(call.request.kind()) {
+        let bytes = cx.tables.state_size(call.request.entity())?;
+        if bytes > LARGE_BYTES {
+            call.rare().large_state_bytes = bytes;
+        }
+    }
+    Ok(call)
+}
+
+fn refuse(cx: &mut Context, asker: Asker, request: Seal, refusal: Reply) {
+    cx.out.counters.overloaded += u64::from(refusal.is_overload());
+    cx.proposal.refuse(asker, request, refusal, cx.out);
 }
 
 /// A key that is cancelled only for other handlers is unused, but replicas must then see the request.

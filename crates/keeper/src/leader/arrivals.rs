@@ -38,6 +38,10 @@ impl Arrivals {
         self.new += 1;
     }
 
+    pub fn len(&self) -> usize {
+        self.calls.len()
+    }
+
     pub fn contains(&self, id: InvocationId) -> bool {
         self.calls.iter().any(|(_, request)| request.id() == id)
     }

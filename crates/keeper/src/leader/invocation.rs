@@ -82,6 +82,8 @@ pub struct Rare {
     /// Its turn for that room has come. It keeps the turn, as its entity may be busy, or its run may stop
     /// before it.
     pub has_turn: bool,
+    /// The size of its entity's state when it came, if that was large.
+    pub large_state_bytes: usize,
     /// The entities that it calls, and the size of their states.
     pub need: Option<NeedId>,
     pub borrowed_bytes: usize,
@@ -108,6 +110,11 @@ impl Invocation {
             has_ended: false,
             permit: None,
         }
+    }
+
+    #[inline]
+    pub fn of_call(request: EncodedRequest, asker: Asker, arrived: Moment) -> Self {
+        Self { askers: [(asker, request.seal())].into(), ..Self::new(request, None, arrived) }
     }
 
     #[inline]
@@ -141,6 +148,11 @@ impl Invocation {
     #[inline]
     pub fn need(&self) -> Option<NeedId> {
         self.rare.as_ref()?.need
+    }
+
+    #[inline]
+    pub fn large_state_bytes(&self) -> usize {
+        self.rare.as_ref().map_or(0, |rare| rare.large_state_bytes)
     }
 
     #[inline]

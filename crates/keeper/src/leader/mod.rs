@@ -11,7 +11,7 @@
 //! | `context` | Lends the queues, the budget and the proposal to all other parts. |
 //! | `budget` | Says how much work of each class may be in hand, and whose. |
 //! | `admission` | Checks clients' calls, and answers repeats. `arrivals` has their keys looked up, and `key_expiry` says which are too old. |
-//! | `waiting_calls` | Starts new calls, has a burst wait, and refuses an overload. |
+//! | `waiting_calls` | Starts new calls, has a burst wait, and refuses an overload. `read_shedding` refuses one of reads. |
 //! | `queues` | Keeps the open invocations, and starts each entity's runs. |
 //! | `endings` | Turns what comes back from a crew into log items. |
 //! | `proposal` | Gathers log items into entries. `until_proven` holds the answers that wait for one. |
@@ -43,12 +43,15 @@ mod lookup_pace;
 mod observation;
 mod office;
 mod operator;
+#[cfg(test)]
+mod overload_tests;
 mod padded_keys;
 mod policies;
 mod proposal;
 mod proven;
 mod questions;
 mod queues;
+mod read_shedding;
 mod requests;
 #[cfg(test)]
 mod rig;
@@ -87,6 +90,7 @@ use self::sends::{Inbox, Sends};
 use self::sharing::Sharing;
 use self::splitter::Splitter;
 use self::takeover::Takeover;
+use crate::busy_share::Pressure;
 use crate::env::Env;
 use crate::out::Out;
 
@@ -146,7 +150,10 @@ impl Leader {
                 + outbox.backlog()
                 + SendBacklog::of(self.background.timers.backlog(), 0)
         };
-        if cx.budget.poll(cx.now(), backlog) {
+        let at_workers =
+            if scheduler.are_workers_full() { Pressure::ShortOfCores } else { Pressure::None };
+        let pressure = env.busy_share.pressure().max(at_workers);
+        if cx.budget.poll(cx.now(), pressure, backlog) {
             self.sends.warn_senders(cx.out);
         }
         self.admission.poll(cx, scheduler)?;

@@ -30,7 +30,7 @@ pub fn note_concluded(call: &Invocation, end: &End, shard: ShardId, now: Moment,
 
 pub fn note_turned_away(call: &Invocation, reply: &Reply, shard: ShardId, out: &mut Out) {
     let result = match reply {
-        Reply::Unavailable { .. } | Reply::Overloaded => CallResult::Unavailable,
+        Reply::Unavailable { .. } | Reply::Overloaded | Reply::Shed => CallResult::Unavailable,
         _ => CallResult::Refused,
     };
     out.meter.record_turned_away(&call.request, result);

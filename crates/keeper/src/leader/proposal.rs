@@ -166,7 +166,7 @@ impl Proposal {
 
     /// Turns a call away. Overload is told only once the log has shown that this leader still leads.
     pub fn refuse(&mut self, asker: Asker, request: Seal, reply: Reply, out: &mut Out) {
-        if matches!(reply, Reply::Full | Reply::EntityFull | Reply::Overloaded) {
+        if reply.is_overload() {
             self.refuse_once_proven(asker, request, reply, out);
         } else {
             out.refuse(asker, request, reply);

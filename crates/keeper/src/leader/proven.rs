@@ -31,6 +31,11 @@ impl Leader {
     ) -> Result<(), Damaged> {
         self.core.proposal.note_proven(out);
         self.waits.note_proven(self.core.proposal.proven(), &mut self.core.budget);
+        self.admission.reads.note_proven(
+            env.now.moment,
+            self.core.proposal.proven(),
+            &mut self.core.budget,
+        );
         self.sends.release_answers(&self.core.proposal);
         self.prefetch_closing(&proofs);
         for (statement, seal) in proofs.statements.into_iter().zip(proofs.seals) {

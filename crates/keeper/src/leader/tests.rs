@@ -21,6 +21,7 @@ use super::background::Background;
 use super::budget::{Amount, Budget, Class, STARTS_IN_A_FLUSH};
 use super::context::Core;
 use super::effects::Effects;
+use super::invocation::Invocation;
 use super::operator;
 use super::proposal::Proposal;
 use super::queues::{Queues, Remainder, STUCK_CALLS, Suspensions};
@@ -43,6 +44,10 @@ fn payout_by_send(position: u64) -> Request {
     let StreamId { from, to, epoch } = STREAM;
     let origin = Origin::Send { from, to, epoch, position, purpose: Purpose::Plain };
     Request::new(account(position), origin, "pay".into(), "".into())
+}
+
+fn arrival(request: EncodedRequest) -> Invocation {
+    Invocation::of_call(request, Asker::Nobody, Moment(0))
 }
 
 fn payout_by_call(number: u64) -> Request {
@@ -85,7 +90,7 @@ pub(super) fn scheduler_of(env: &Env) -> Scheduler {
 }
 
 /// Also returns how many portions that took.
-fn load(env: &Env, tables: &mut Tables) -> (Queues, (Budget, usize)) {
+pub(super) fn load(env: &Env, tables: &mut Tables) -> (Queues, (Budget, usize)) {
     let mut suspensions = Suspensions::new(tables).unwrap();
     let portions = (1..).find(|_| suspensions.read_portion(env, tables).unwrap()).unwrap();
     let mut budget = Budget::new(&env.config.tuning);
@@ -237,7 +242,7 @@ fn a_burst_starts_over_several_flushes_and_none_of_it_is_refused() {
     let burst = 2 * STARTS_IN_A_FLUSH + 1;
     for number in 0..burst as u64 {
         let call = EncodedRequest::new(&payout_by_call(number));
-        waiting.admit(&env, Asker::Nobody, call, &mut queues, &mut budget).unwrap();
+        waiting.admit(&env, arrival(call), &mut queues, &mut budget).unwrap();
     }
     let mut started = vec![budget.in_use(Class::Call).count];
     while waiting.has_ready(&env, &queues, &budget) {
@@ -263,7 +268,7 @@ fn started_of_300(call: impl Fn(u64) -> Request, results: &[usize]) -> usize {
     }
     for number in 0..300 {
         let call = EncodedRequest::new(&call(number));
-        waiting.admit(&env, Asker::Nobody, call, &mut queues, &mut budget).unwrap();
+        waiting.admit(&env, arrival(call), &mut queues, &mut budget).unwrap();
     }
     queues.dispatch(&env, &mut budget, &mut scheduler, &mut state.tables).unwrap();
     let started = queues.runs.len();
@@ -314,7 +319,7 @@ fn expect_room_beside(slow: u64, call: fn(u64) -> Request, count: u64, bytes: us
     for to in 0..=slow {
         for number in 0..if to < slow { count } else { 1 } {
             let call = redirected(call(number), to, bytes);
-            waiting.admit(&env, Asker::Nobody, call, &mut queues, &mut budget).unwrap();
+            waiting.admit(&env, arrival(call), &mut queues, &mut budget).unwrap();
         }
         runs_before = queues.runs.len();
         queues.dispatch(&env, &mut budget, &mut scheduler, &mut state.tables).unwrap();
@@ -355,9 +360,7 @@ fn an_entity_that_is_busy_when_its_turn_for_room_comes_keeps_that_turn() {
 
     let others = flood(&mut budget);
     for call in [payout_by_call(0), query(0), query(1)] {
-        waiting
-            .admit(&env, Asker::Nobody, redirected(call, 0, 0), &mut queues, &mut budget)
-            .unwrap();
+        waiting.admit(&env, arrival(redirected(call, 0, 0)), &mut queues, &mut budget).unwrap();
     }
     dispatch(&mut queues, &mut budget);
     queues.runs.values_mut().for_each(|run| run.is_closed = true);
@@ -391,7 +394,7 @@ fn a_call_that_has_waited_for_its_entity_stays_in_that_entitys_line() {
     for number in 0..3 * STARTS_IN_A_FLUSH {
         let Request { subject, handler, body, .. } = payout_by_call(number as u64);
         let request = EncodedRequest::new(&Request::new(account(0), subject.origin, handler, body));
-        waiting.admit(&env, Asker::Nobody, request, &mut queues, &mut budget).unwrap();
+        waiting.admit(&env, arrival(request), &mut queues, &mut budget).unwrap();
     }
     assert_eq!(waiting.in_shared_lines(&queues), 0);
     budget.release([others]);

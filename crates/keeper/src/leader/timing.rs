@@ -16,6 +16,9 @@ pub const LOAD_WINDOW: Duration = ms(50);
 /// Work is late if it waited this long for the cluster, beyond the network's share. Waits for outside
 /// services do not count.
 pub const LATE: Duration = ms(50);
+/// The same while a lane works all the time. It is eight of its beats, of which a call takes
+/// about four. After a longer wait, guesses are withdrawn and sends need rows, so each costs more.
+pub const LATE_WHILE_FULL: Duration = ms(12);
 /// Calls that wait this long for room are an overload, which is over once none has been refused for as
 /// long. A shorter wait is a burst, and drains.
 pub const OVERLOAD_AFTER: Duration = ms(400);

@@ -2,27 +2,39 @@
 //!
 //! A burst, such as what gathered during a failover, waits here and drains. Waiting costs a call only
 //! its memory, so the work in hand stays as small as it is efficient. A line that does not drain is only
-//! delay, so its owners are refused at once for as long as they keep asking for too much.
+//! delay, so its owners are refused at once for as long as they keep asking for too much. If it is still
+//! growing by then, so are the calls in it, or each answer would be seconds late until they had all run.
+
+use std::collections::VecDeque;
 
 use twinrun_proto::client::Reply;
 use twinrun_proto::encoded_request::EncodedRequest;
+use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::{InvocationId, Moment, Seal};
 
 use super::budget::{Account, Amount, Budget, Class, Lines, STARTS_IN_A_FLUSH};
 use super::invocation::Invocation;
 use super::questions::disk_is_full;
 use super::queues::{Queues, STUCK_CALLS, Slot};
-use super::timing::{LONGEST_WAIT_FOR_ROOM, OVERLOAD_AFTER};
+use super::timing::{LATE_WHILE_FULL, LOAD_WINDOW, LONGEST_WAIT_FOR_ROOM, OVERLOAD_AFTER};
 use crate::asker::Asker;
 use crate::env::Env;
 use crate::{ClientId, Map};
+
+/// A long line is refused over many flushes, so that the shard goes on serving.
+const REFUSALS_IN_A_FLUSH: usize = 2048;
 
 #[derive(Default)]
 pub struct WaitingCalls {
     /// They are open, so that repeats join them. Some may have been cancelled since.
     lines: Lines<Slot>,
-    /// The lines that take no calls, and until when.
+    /// The lines that take no calls and the callers that they belong to, and until when.
     overloaded: Map<Seal, Moment>,
+    /// The length of each line at the start of the last window, and of the present one.
+    lengths: [Map<Seal, usize>; 2],
+    measure_at: Moment,
+    /// The calls of the lines that have been cut, which are yet to be refused.
+    cut: VecDeque<Slot>,
 }
 
 enum Verdict {
@@ -47,44 +59,45 @@ impl WaitingCalls {
     pub fn admit(
         &mut self,
         env: &Env,
-        asker: Asker,
-        request: EncodedRequest,
+        mut call: Invocation,
         queues: &mut Queues,
         budget: &mut Budget,
     ) -> Result<(), Box<Reply>> {
-        let (now, caller) = (env.now.moment, caller_of(asker));
-        let line = match judge(env, &request, caller, queues, budget) {
+        let line = match judge(env, &call, queues, budget) {
             Verdict::Start => None,
-            Verdict::Wait(lacking) => {
-                let of_entity = entity_line(&request, caller);
-                let is_entitys = lacking == Lacking::Entity
-                    || self.lines.has_line(of_entity)
-                    || self.overloaded.contains_key(&of_entity.owner);
-                let line = if is_entitys { of_entity } else { shared_line(&request, caller) };
-                if !self.takes(now, line, &request, caller, queues, budget) {
-                    // If only this entity is overloaded, the caller need not hold back its other calls.
-                    return Err(if is_entitys { Reply::EntityFull } else { Reply::Full }.into());
-                }
-                Some(line)
-            }
+            Verdict::Wait(lacking) => Some(self.find_line(&call, lacking, queues, budget)?),
             Verdict::Refuse(reply) => return Err(reply),
         };
         let class = if line.is_some() { Class::WaitingCall } else { Class::Call };
-        let permit = budget.issue(class.of(request.kind()), caller, Amount::of_call(&request));
-        let askers = [(asker, request.seal())].into();
-        let slot = queues.open_call(Invocation {
-            askers,
-            permit: Some(permit),
-            ..Invocation::new(request, None, now)
-        });
+        let (account, size) = (class.of(call.request.kind()), Amount::of_call(&call.request));
+        call.permit = Some(budget.issue(account, caller_of(&call), size));
+        let slot = queues.open_call(call);
         match line {
             Some(line) => self.lines.push(line, slot),
-            None => {
-                budget.starts_left -= 1;
-                queues.start_call(now, slot);
-            }
+            None => start(env.now.moment, slot, queues, budget),
         }
         Ok(())
+    }
+
+    /// Whether a call would be refused for an overload, were so many others admitted before it.
+    pub fn is_full(
+        &mut self,
+        now: Moment,
+        asker: Asker,
+        request: &EncodedRequest,
+        before_it: usize,
+        budget: &mut Budget,
+    ) -> bool {
+        let caller = asker.call().map(|(client, _)| client);
+        let line = shared_line(request, caller);
+        let owners = (request.kind(), caller, Amount::count(before_it));
+        let is_full = self.overloaded.contains_key(&line.owner)
+            && (self.lines.has_line(line) || !budget.admits(Class::Call, owners, Amount::ONE));
+        if is_full {
+            self.overloaded.insert(line.owner, now + OVERLOAD_AFTER);
+            budget.load.note_refusal(now);
+        }
+        is_full
     }
 
     /// Starts those that now have room. Returns those that must be turned away.
@@ -94,8 +107,16 @@ impl WaitingCalls {
         queues: &mut Queues,
         budget: &mut Budget,
     ) -> Vec<(InvocationId, Box<Reply>)> {
-        let (now, mut refused) = (env.now.moment, Vec::new());
-        budget.starts_left = STARTS_IN_A_FLUSH;
+        let now = env.now.moment;
+        let cut = self.cut.drain(..self.cut.len().min(REFUSALS_IN_A_FLUSH));
+        let cut = cut.filter_map(|slot| queues.open.get(slot));
+        let mut refused: Vec<_> = cut.map(|call| (call.request.id(), Reply::Shed.into())).collect();
+        if now >= self.measure_at {
+            self.measure_at = now + LOAD_WINDOW;
+            self.lengths.swap(0, 1);
+            self.lengths[1] = self.lines.lengths().map(|(it, length)| (it.owner, length)).collect();
+        }
+        (budget.starts_left, budget.state_bytes_left) = (STARTS_IN_A_FLUSH, BATCH_BYTES);
         self.overloaded.retain(|_, until| now < *until);
         while let Some((_, slot)) = { self.lines.pop(may_leave(env, queues, budget)) } {
             let Some(call) = queues.open.get(slot) else { continue };
@@ -105,8 +126,7 @@ impl WaitingCalls {
                         .permit
                         .iter_mut()
                         .for_each(|it| budget.exchange(it, Class::Call));
-                    budget.starts_left -= 1;
-                    queues.start_call(now, slot);
+                    start(now, slot, queues, budget);
                 }
                 Verdict::Wait(_) => self.lines.push(own_line(call), slot),
                 Verdict::Refuse(reply) => refused.push((call.request.id(), reply)),
@@ -116,7 +136,10 @@ impl WaitingCalls {
     }
 
     pub fn has_ready(&self, env: &Env, queues: &Queues, budget: &Budget) -> bool {
-        budget.starts_left == 0 || self.lines.next(may_leave(env, queues, budget)).is_some()
+        !self.cut.is_empty()
+            || budget.starts_left == 0
+            || budget.state_bytes_left == 0
+            || self.lines.next(may_leave(env, queues, budget)).is_some()
     }
 
     #[cfg(test)]
@@ -125,27 +148,60 @@ impl WaitingCalls {
         self.lines.look_at(shared_line(&call.request, None)).0
     }
 
-    /// Whether a line takes one more call. Each that it does not take keeps it closed for longer.
-    fn takes(
+    /// The line that takes this call. Each call that a line does not take keeps it closed for longer.
+    fn find_line(
         &mut self,
-        now: Moment,
-        line: Account,
-        request: &EncodedRequest,
-        caller: Option<ClientId>,
+        call: &Invocation,
+        lacking: Lacking,
         queues: &Queues,
-        budget: &Budget,
-    ) -> bool {
+        budget: &mut Budget,
+    ) -> Result<Account, Box<Reply>> {
+        let (now, request, of_entity) = (call.arrived, &call.request, own_line(call));
+        let (line, refusal) = if lacking == Lacking::Entity
+            || self.lines.has_line(of_entity)
+            || self.overloaded.contains_key(&of_entity.owner)
+        {
+            // The caller need not hold back its calls to other entities,
+            (of_entity, Reply::EntityFull)
+        } else if call.large_state_bytes() > 0 {
+            // nor those to small states.
+            (large_states_line(call), Reply::EntityFull)
+        } else {
+            (shared_line(request, caller_of(call)), Reply::Full)
+        };
         let (length, first) = self.lines.look_at(line);
         let first = first.and_then(|slot| queues.open.get(*slot));
-        let owners = (request.kind(), caller, Amount::count(length));
-        let takes = !self.overloaded.contains_key(&line.owner)
-            && first.is_none_or(|call| now - call.arrived < OVERLOAD_AFTER)
-            && budget.admits(Class::WaitingCall, owners, Amount::of_call(request));
-        if !takes {
-            self.overloaded.insert(line.owner, now + OVERLOAD_AFTER);
+        let owners = (request.kind(), caller_of(call), Amount::count(length));
+        // A caller who is being refused already has no burst to absorb.
+        let caller = all_lines_of(caller_of(call));
+        let patience =
+            if self.overloaded.contains_key(&caller) { LATE_WHILE_FULL } else { OVERLOAD_AFTER };
+        let has_stood = first.is_some_and(|call| now - call.arrived >= patience);
+        if !self.overloaded.contains_key(&line.owner)
+            && !has_stood
+            && budget.admits(Class::WaitingCall, owners, Amount::of_call(request))
+        {
+            return Ok(line);
         }
-        takes
+        let was_open = self.overloaded.insert(line.owner, now + OVERLOAD_AFTER).is_none();
+        let length_before = self.lengths[0].get(&line.owner).copied().unwrap_or(0);
+        if was_open && has_stood && length > length_before {
+            self.cut.extend(self.lines.remove(line));
+        }
+        if matches!(refusal, Reply::Full) {
+            self.overloaded.insert(caller, now + OVERLOAD_AFTER);
+            budget.load.note_refusal(now);
+        }
+        Err(refusal.into())
     }
+}
+
+#[inline]
+fn start(now: Moment, slot: Slot, queues: &mut Queues, budget: &mut Budget) {
+    budget.starts_left -= 1;
+    let state_bytes = queues.open[slot].large_state_bytes();
+    budget.state_bytes_left = budget.state_bytes_left.saturating_sub(state_bytes);
+    queues.start_call(now, slot);
 }
 
 fn may_leave(env: &Env, queues: &Queues, budget: &Budget) -> impl Fn(Account, &Slot) -> bool {
@@ -161,17 +217,12 @@ fn judge_again(env: &Env, call: &Invocation, queues: &Queues, budget: &Budget) -
     if env.now.moment - call.arrived >= LONGEST_WAIT_FOR_ROOM {
         return Verdict::Refuse(Reply::Overloaded.into());
     }
-    judge(env, &call.request, caller_of(call.askers[0].0), queues, budget)
+    judge(env, call, queues, budget)
 }
 
 #[inline]
-fn judge(
-    env: &Env,
-    request: &EncodedRequest,
-    caller: Option<ClientId>,
-    queues: &Queues,
-    budget: &Budget,
-) -> Verdict {
+fn judge(env: &Env, call: &Invocation, queues: &Queues, budget: &Budget) -> Verdict {
+    let (request, caller) = (&call.request, caller_of(call));
     let (handler, size) = (request.kind(), Amount::of_call(request));
     let (ahead, is_stuck) = queues.calls_ahead_of(request);
     let admits = |entity, size| budget.admits(Class::Call, (handler, caller, entity), size);
@@ -183,9 +234,17 @@ fn judge(
     } else if is_stuck && !budget.has_room_aside(STUCK_CALLS, ahead, size) {
         Reply::Overloaded
     } else if admits(ahead, size) {
-        return match budget.starts_left {
-            0 => Verdict::Wait(Lacking::Shared),
-            _ => Verdict::Start,
+        // An entity that is stuck moves no bytes, and its calls have a limit of their own.
+        let state_bytes = if is_stuck { 0 } else { call.large_state_bytes() };
+        return if state_bytes * ahead.count > BATCH_BYTES {
+            Verdict::Wait(Lacking::Entity)
+        } else if budget.starts_left == 0
+            || state_bytes > 0
+                && (budget.state_bytes_left == 0 || queues.awaits_room_for_states(handler))
+        {
+            Verdict::Wait(Lacking::Shared)
+        } else {
+            Verdict::Start
         };
     } else if !admits(Amount::NONE, Amount::bytes(size.bytes))
         || !budget.has_room_aside(Class::Call.of(handler), Amount::NONE, size)
@@ -199,22 +258,29 @@ fn judge(
     Verdict::Refuse(refusal.into())
 }
 
+fn all_lines_of(caller: Option<ClientId>) -> Seal {
+    Seal(caller.map_or(u64::MAX, |it| it.0))
+}
+
 /// The line for one caller's calls to one handler.
 fn shared_line(request: &EncodedRequest, caller: Option<ClientId>) -> Account {
-    Class::WaitingCall.of(request.kind().then(Seal(caller.map_or(u64::MAX, |it| it.0))))
+    Class::WaitingCall.of(request.kind().then(all_lines_of(caller)))
+}
+
+/// The same for the calls to large states, which must not hold up the others.
+fn large_states_line(call: &Invocation) -> Account {
+    Class::WaitingCall.of(shared_line(&call.request, caller_of(call)).owner.then(Seal(0)))
 }
 
 /// The same for one entity.
-fn entity_line(request: &EncodedRequest, caller: Option<ClientId>) -> Account {
-    Class::WaitingCall.of(shared_line(request, caller).owner.then(request.entity_hash()))
-}
-
 fn own_line(call: &Invocation) -> Account {
-    entity_line(&call.request, caller_of(call.askers[0].0))
+    let shared = shared_line(&call.request, caller_of(call));
+    Class::WaitingCall.of(shared.owner.then(call.request.entity_hash()))
 }
 
-fn caller_of(asker: Asker) -> Option<ClientId> {
-    asker.call().map(|(client, _)| client)
+#[inline]
+fn caller_of(call: &Invocation) -> Option<ClientId> {
+    call.askers[0].0.call().map(|(client, _)| client)
 }
 
 pub fn handler_is_paused() -> Reply {

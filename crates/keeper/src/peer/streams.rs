@@ -9,6 +9,7 @@ use twinrun_proto::stream::{Batch, Receipt, Report, SendId, TrackedSend};
 use twinrun_proto::{Entity, Seal, Sealed, ShardId};
 
 use super::postings::{PostingsAnswer, PostingsQuery};
+use crate::busy_share::Pressure;
 use crate::callers::Caller;
 
 pub type Waiters = SmallVec<[(u64, Caller); 2]>;
@@ -53,12 +54,14 @@ pub enum StreamMessage {
     /// they are no longer on their way.
     Ping(u64),
     Pong(u64),
+    /// This makes the sender's work late.
+    Pressed(Pressure),
 }
 
 impl Envelope {
     /// Whether it may be large or one of very many, or must not pass those that are.
     pub fn is_bulk(&self) -> bool {
         use StreamMessage::*;
-        !matches!(self.message, Receipt(..) | Gap | Pong(_) | Flooded | FarBehind(_))
+        !matches!(self.message, Receipt(..) | Gap | Pong(_) | Flooded | FarBehind(_) | Pressed(_))
     }
 }

@@ -19,6 +19,7 @@ use super::{Age, Assignment, Presence, Setback};
 use crate::draft::Draft;
 use crate::pool::{Cost, Demand, Pool};
 use crate::queue::Batch;
+use crate::timing::FULL_BACKLOG;
 use crate::{Attestors, Context, JobStep, Ticket};
 
 /// The lead's place among the copies.
@@ -167,6 +168,9 @@ impl CrewAttempt {
                 let (now, backlog) =
                     (cx.pool.clock.monotonic(), Duration::from_micros(backlog_us.into()));
                 cx.pool.update(from, |worker| worker.booked.raise(now, backlog));
+                // One worker that was paused must not make all look full.
+                let sample = backlog.min(2 * FULL_BACKLOG).as_micros() as u64;
+                cx.workers_backlog_us = (cx.workers_backlog_us * 15 + sample) / 16;
                 self.handle_reports(cx, copy, runs);
             }
             FromWorker::Waiting { runs, .. } => {

@@ -36,6 +36,14 @@ impl<T> Lines<T> {
         self.lines.get(&account).map_or((0, None), |line| (line.len(), line.front()))
     }
 
+    pub fn lengths(&self) -> impl Iterator<Item = (Account, usize)> {
+        self.lines.iter().map(|(account, line)| (*account, line.len()))
+    }
+
+    pub fn remove(&mut self, account: Account) -> VecDeque<T> {
+        self.lines.remove(&account).unwrap_or_default()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.lines.values().flatten()
     }

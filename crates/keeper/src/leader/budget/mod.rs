@@ -16,6 +16,7 @@
 //! | `pool` | Keeps the accounts of one class, and applies the rule. |
 //! | `lines` | Holds what waits for a permit, and gives the accounts turns. |
 //! | `load` | Shrinks the pool of calls while the shard is overloaded. |
+//! | `shortage` | Tells a burst from an overload, for work that has no line. |
 //! | `payloads` | Foresees the bytes that a call will move to and from its crew. |
 //! | `brake` | Shrinks the pool of background sends while they multiply. |
 //! | `multipliers` | Finds the handlers that are to blame for that, and stops them at a cap. |
@@ -30,6 +31,7 @@ mod payloads;
 mod permit;
 mod pool;
 mod receivers;
+mod shortage;
 #[cfg(test)]
 mod tests;
 
@@ -45,6 +47,8 @@ pub use self::permit::{Account, Amount, Class, LARGE_BYTES, Permit, Permits};
 use self::pool::Pool;
 use self::receivers::FarBehind;
 pub use self::receivers::{LargeBacklogs, Receiver};
+pub use self::shortage::Shortage;
+use crate::busy_share::Pressure;
 use crate::{ClientId, Tuning};
 
 /// A backlog of sends is large at this many times the limit on open calls.
@@ -57,6 +61,8 @@ pub const STARTS_IN_A_FLUSH: usize = 320;
 pub struct Budget {
     pools: [Pool; Class::ALL.len()],
     pub starts_left: usize,
+    /// The same for the bytes of large states, which each call moves to its crew and back.
+    pub state_bytes_left: usize,
     pub load: Load,
     pub payloads: Payloads,
     pub brake: Brake,
@@ -68,7 +74,7 @@ fn limits(class: Class, tuning: &Tuning) -> (Amount, Amount) {
     let share = |divisor| Amount::count(tuning.open_invocations.div_ceil(divisor));
     let calls = Amount { count: tuning.open_invocations, bytes: tuning.open_bytes };
     match class {
-        Class::Call => (calls, calls),
+        Class::Call | Class::Read => (calls, calls),
         Class::WaitingCall => (Amount { count: tuning.waiting_calls, ..calls }, calls),
         Class::DirectSend => (share(4), share(4)),
         Class::BackgroundSend => (share(16), share(16)),
@@ -90,6 +96,7 @@ impl Budget {
         Self {
             pools: Class::ALL.map(|class| Pool::new(class, limits(class, tuning))),
             starts_left: STARTS_IN_A_FLUSH,
+            state_bytes_left: BATCH_BYTES,
             load: Load::new(calls),
             payloads: Payloads::default(),
             brake: Brake::new(background.count, BACKLOG_FACTOR * calls),
@@ -172,13 +179,19 @@ impl Budget {
 
     /// Resizes the pools. Returns whether the shards that send to this one are to be told that it is
     /// flooded. `backlog` counts the sends that wait.
-    pub fn poll(&mut self, now: Moment, backlog: impl FnOnce() -> SendBacklog) -> bool {
-        if self.load.poll(now, self.in_use(Class::Call).count) {
+    pub fn poll(
+        &mut self,
+        now: Moment,
+        pressure: Pressure,
+        backlog: impl FnOnce() -> SendBacklog,
+    ) -> bool {
+        if self.load.poll(now, self.in_use(Class::Call).count, pressure) {
             self.pools.iter_mut().for_each(Pool::close_empty_accounts);
             self.far_behind.forget_old(now);
         }
         let is_flooded = self.brake.poll(now, backlog);
         self.pools[Class::Call as usize].resize(self.load.limit());
+        self.pools[Class::Read as usize].resize(self.load.limit());
         self.pools[Class::BackgroundSend as usize].resize(self.brake.limit());
         is_flooded
     }

@@ -9,7 +9,7 @@ use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::proof::End;
 
 use super::permit::{Amount, LARGE_BYTES};
-use crate::Map;
+use crate::{Map, Set};
 
 /// A query is charged at least this. The weakest token can ask for small results and then for large
 /// ones, so only a limit on their number bounds those.
@@ -19,6 +19,8 @@ const LEAST_QUERY_BYTES: usize = 2 * LARGE_BYTES;
 pub struct Payloads {
     /// By the kinds of the handlers that have answered.
     results: Map<Seal, usize>,
+    /// The kinds that have run on a large state. Only their calls have their states measured on arrival.
+    large_states: Set<Seal>,
 }
 
 impl Payloads {
@@ -31,6 +33,15 @@ impl Payloads {
             bytes => bytes,
         };
         Amount::bytes(Amount::of_call(call).bytes + result)
+    }
+
+    pub fn note_large_state(&mut self, kind: Seal) {
+        self.large_states.insert(kind);
+    }
+
+    #[inline]
+    pub fn has_met_large_state(&self, kind: Seal) -> bool {
+        !self.large_states.is_empty() && self.large_states.contains(&kind)
     }
 
     /// One large result counts at once, and each small one halves what is foreseen.

@@ -19,6 +19,8 @@ pub enum Class {
     Call,
     /// The calls that wait for room among those.
     WaitingCall,
+    /// Clients' reads, until they are answered. Their owners are their callers.
+    Read,
     /// The sends in runs that a client waits for.
     DirectSend,
     /// All other sends in runs, such as timers.
@@ -62,11 +64,12 @@ pub struct Permit {
 pub type Permits = SmallVec<[Permit; 1]>;
 
 impl Class {
-    pub(super) const ALL: [Self; 9] = {
+    pub(super) const ALL: [Self; 10] = {
         use Class::*;
         [
             Call,
             WaitingCall,
+            Read,
             DirectSend,
             BackgroundSend,
             Prelude,
@@ -87,6 +90,7 @@ impl Class {
         match self {
             Self::Call
             | Self::WaitingCall
+            | Self::Read
             | Self::DirectSend
             | Self::BackgroundSend
             | Self::Prelude

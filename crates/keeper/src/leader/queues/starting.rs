@@ -82,6 +82,11 @@ impl Queues {
         Ok(())
     }
 
+    /// Whether runs of this handler wait for room for their large states.
+    pub fn awaits_room_for_states(&self, kind: Seal) -> bool {
+        self.lines.has_line(Class::State.of(kind))
+    }
+
     /// An entity that is busy at each of its turns would otherwise never find room again.
     fn give_turn(&mut self, id: QueueId, kind: Seal) {
         let mut calls = self.entities[id].calls.iter().take(LONGEST_RUN);
@@ -207,6 +212,7 @@ impl Queues {
         let state_bytes = self.hand_in(env.now.moment, run, start, resumed, scheduler, tables)?;
         if let Some(bytes) = self.foresee_bytes(env.now.moment, run, state_bytes) {
             budget.extend(&mut self.runs[run].permits, for_state, bytes);
+            budget.payloads.note_large_state(for_state.owner);
         }
         Ok(())
     }

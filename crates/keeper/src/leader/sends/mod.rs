@@ -159,6 +159,7 @@ impl Sends {
             }
             PostingsAnswer(answer) => queues.loans.note_postings(now, answer),
             Flooded => budget.brake.note_flooded_receiver(now),
+            Pressed(pressure) => budget.load.note_pressed_receiver(now, pressure),
             FarBehind(entities) => {
                 budget.far_behind.note(now, entities.into_iter().map(Receiver::Entity))
             }
@@ -264,6 +265,9 @@ impl Sends {
         let entities = queues.far_behind(now);
         if !entities.is_empty() {
             self.tell_senders(&StreamMessage::FarBehind(entities));
+        }
+        if let Some(pressure) = budget.load.news_for_senders() {
+            self.tell_senders(&StreamMessage::Pressed(pressure));
         }
     }
 
