@@ -53,19 +53,19 @@ pub(super) struct Notes {
 }
 
 impl Notes {
+    #[inline]
     pub fn decode<T: DeserializeOwned>(&self, text: &[u8]) -> serde_json::Result<T> {
-        json::decode_with(text, |text| {
-            // Checking the UTF-8 once costs less than checking it for each key.
-            self.decode_in_place(
-                as_text(text).ok_or_else(|| serde_json::Error::custom("invalid UTF-8"))?,
-            )
-        })
+        let text = as_text(text).ok_or_else(|| serde_json::Error::custom("invalid UTF-8"))?;
+        json::decode_seed(self.seed(), text)
+    }
+
+    fn decode_in_place<T: DeserializeOwned>(&self, text: &str) -> serde_json::Result<T> {
+        self.seed().deserialize(&mut serde_json::Deserializer::from_str(text))
     }
 
     #[inline]
-    fn decode_in_place<T: DeserializeOwned>(&self, text: &str) -> serde_json::Result<T> {
-        let seed = Watch { inner: PhantomData::<T>, notes: self, within: "", declared: &[] };
-        seed.deserialize(&mut serde_json::Deserializer::from_str(text))
+    fn seed<T>(&self) -> Watch<'_, PhantomData<T>> {
+        Watch { inner: PhantomData, notes: self, within: "", declared: &[] }
     }
 
     /// The strings of this text that a `T` takes for names of its fields and variants.
@@ -162,6 +162,7 @@ impl<'de> MapAccess<'de> for Question<'_> {
 }
 
 /// Wraps each of serde's decoding traits, so that nested values are watched too.
+#[derive(Clone, Copy)]
 pub(super) struct Watch<'a, X> {
     inner: X,
     notes: &'a Notes,

@@ -4,6 +4,8 @@
 //! keep their digits, so that none loses precision.
 
 mod decode;
+mod digits;
+mod read;
 mod rewrite;
 mod write;
 
@@ -13,7 +15,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::IgnoredAny;
 
-pub use self::decode::{decode, decode_with};
+pub use self::decode::{decode, decode_seed, decode_with};
 use self::rewrite::Order;
 use self::write::{BufferedLists, Writer};
 use crate::limits::{NESTING, STATE_BYTES};

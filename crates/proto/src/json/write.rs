@@ -11,11 +11,11 @@ use serde::ser::{self, Error as _, Serializer};
 use serde_json::{Error, Result};
 
 use super::rewrite::RESERVED_KEY;
-use super::{BadJson, HAS_MAP_ENTRIES};
+use super::{BadJson, HAS_MAP_ENTRIES, digits};
 use crate::limits::NESTING;
 
 /// Starts the names of the structs that stand for raw text, such as a `RawValue`.
-const RAW: &str = "$serde_json::private::";
+pub(super) const RAW: &str = "$serde_json::private::";
 
 type Name = &'static str;
 
@@ -100,8 +100,22 @@ impl<'a> Writer<'a> {
     #[inline(always)]
     fn enter_variant(&mut self, name: Name) -> Result<()> {
         self.enter("{")?;
-        self.string(name)?;
-        self.put(":")
+        self.key(name)
+    }
+
+    /// The compiler makes one constant of a short name and its punctuation.
+    #[inline(always)]
+    fn key(&mut self, name: Name) -> Result<()> {
+        let mut room = [b'"'; 32];
+        match room.get_mut(..name.len() + 3) {
+            Some(key) if is_plain(name) => {
+                key[1..=name.len()].copy_from_slice(name.as_bytes());
+                key[name.len() + 2] = b':';
+                self.out.extend_from_slice(key);
+                Ok(())
+            }
+            _ => self.string(name).and_then(|()| self.put(":")),
+        }
     }
 
     #[inline(always)]
@@ -143,7 +157,12 @@ macro_rules! integers {
     ($($method:ident($type:ty))*) => {$(
         #[inline]
         fn $method(self, number: $type) -> Result<()> {
-            self.put(itoa::Buffer::new().format(number))
+            let wide = i128::from(number);
+            if wide < 0 {
+                self.put("-")?;
+            }
+            digits::write(wide.unsigned_abs() as u64, self.out);
+            Ok(())
         }
     )*};
 }
@@ -160,8 +179,16 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     type SerializeStructVariant = Struct<'w, 'a>;
 
     integers! {
-        serialize_i8(i8) serialize_i16(i16) serialize_i32(i32) serialize_i64(i64) serialize_i128(i128)
-        serialize_u8(u8) serialize_u16(u16) serialize_u32(u32) serialize_u64(u64) serialize_u128(u128)
+        serialize_i8(i8) serialize_i16(i16) serialize_i32(i32) serialize_i64(i64)
+        serialize_u8(u8) serialize_u16(u16) serialize_u32(u32) serialize_u64(u64)
+    }
+
+    fn serialize_i128(self, number: i128) -> Result<()> {
+        self.put(itoa::Buffer::new().format(number))
+    }
+
+    fn serialize_u128(self, number: u128) -> Result<()> {
+        self.put(itoa::Buffer::new().format(number))
     }
 
     fn serialize_f32(self, number: f32) -> Result<()> {
@@ -403,8 +430,7 @@ impl Struct<'_, '_> {
             writer.needs_rewrite |= earlier >= name;
             writer.put(",")?;
         }
-        writer.string(name)?;
-        writer.put(":")?;
+        writer.key(name)?;
         value.serialize(writer)
     }
 }
