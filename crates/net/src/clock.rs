@@ -21,7 +21,12 @@ impl Clock {
         let wall = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let skew_ms = self.faults.chance(FaultKind::ClockSkew, None).map_or(0, |hit| hit.ms);
         let wall = Timestamp(wall.0.saturating_add_signed(skew_ms.saturating_mul(1000)));
-        Now { moment: Moment(0) + self.started.elapsed(), wall }
+        Now { moment: self.moment(), wall }
+    }
+
+    #[inline]
+    pub fn moment(&self) -> Moment {
+        Moment(0) + self.started.elapsed()
     }
 
     /// The instant to sleep until. [`Moment::NEVER`] gives one that is a century away.

@@ -3,9 +3,10 @@
 //! A state row, an outcome and a dispatch all hold the same bytes for it, so a leader passes it on as
 //! a slice. An empty slice stands for an entity that was never written.
 
-use crate::Seal;
 use crate::atomic::JOINT_TAG;
 use crate::cursor::Cursor;
+use crate::request::RecordRef;
+use crate::{Seal, Timestamp};
 
 /// As [`Record::seal_of`](crate::request::Record::seal_of).
 #[inline]
@@ -17,16 +18,23 @@ pub fn seal_of(record: &[u8]) -> Seal {
 #[inline]
 pub fn written_by(outcome: &[u8]) -> Option<&[u8]> {
     let ([0, start @ ..] | [JOINT_TAG, 1, start @ ..]) = outcome else { return None };
-    let start = Cursor(start);
-    let mut rest = start;
-    let (_version, _schema, _at) = (rest.varint()?, rest.varint()?, rest.word()?);
-    let (_value, _seal) = (rest.bytes()?, rest.word()?);
-    Some(rest.since(start))
+    let mut rest = Cursor(start);
+    read(&mut rest).map(|_| rest.since(Cursor(start)))
+}
+
+#[inline(always)]
+pub fn read<'a>(from: &mut Cursor<'a>) -> Option<RecordRef<'a>> {
+    Some(RecordRef {
+        version: from.varint()?,
+        schema: from.varint()?.try_into().ok()?,
+        at: Timestamp(from.word()?),
+        value: from.bytes()?,
+        seal: Seal(from.word()?),
+    })
 }
 
 #[test]
 fn only_a_commit_has_a_record() {
-    use crate::Timestamp;
     use crate::codec::encode;
     use crate::outcome::{Commit, Ending, Outcome};
     use crate::request::Record;

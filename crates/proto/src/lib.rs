@@ -46,6 +46,7 @@ pub mod evidence;
 mod extras;
 pub mod fault;
 pub mod fence;
+pub mod held_sends;
 pub mod incident;
 pub mod json;
 pub mod limits;

@@ -87,8 +87,7 @@ pub struct Entity(Name);
 impl Entity {
     #[inline]
     pub fn new(kind: &str, key: &str) -> Result<Self, BadName> {
-        check_identifier("entity type", kind)?;
-        check_key("entity key", key)?;
+        Self::check_parts(kind, key)?;
         let mut name = Name::with_capacity(kind.len() + 1 + key.len());
         name.extend([kind, "/", key]);
         Ok(Self(name))
@@ -101,8 +100,13 @@ impl Entity {
 
     /// Decoding does not validate, so whoever admits an entity from outside calls this.
     pub fn check(&self) -> Result<(), BadName> {
-        check_identifier("entity type", self.kind())?;
-        check_key("entity key", self.key())
+        Self::check_parts(self.kind(), self.key())
+    }
+
+    #[inline]
+    pub fn check_parts(kind: &str, key: &str) -> Result<(), BadName> {
+        check_identifier("entity type", kind)?;
+        check_key("entity key", key)
     }
 
     pub fn kind(&self) -> &str {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::atomic::{JOINT_TAG, Joint, Wanted};
 use crate::cursor::{Cursor, Put};
 use crate::effect::{Effect, Findings, LookupResult, Ruling};
+use crate::held_sends::HeldSends;
 use crate::request::{Purpose, Record, RecordRef, Subject};
 use crate::tape::Tape;
 use crate::{BuildId, Entity, MachineId, Name, NodeId, Seal, ShardId, Timestamp, codec};
@@ -125,7 +126,7 @@ pub struct CommitRef<'a> {
     pub handler: &'a str,
     pub events: &'a [u8],
     pub result: &'a [u8],
-    pub sends: &'a [Outgoing],
+    pub sends: &'a HeldSends,
     pub effects: &'a [Effect],
     pub findings: &'a Findings,
 }
@@ -145,7 +146,11 @@ impl CommitRef<'_> {
         out.put_bytes(self.handler.as_bytes());
         out.put_bytes(self.events);
         out.put_bytes(self.result);
-        put_list(self.sends, out);
+        self.sends.encode_into(out);
+        if self.effects.is_empty() && unknown.is_empty() && refused.is_empty() && settled.is_empty()
+        {
+            return out.extend_from_slice(&[0; 4]);
+        }
         put_list(self.effects, out);
         put_list(unknown, out);
         put_list(refused, out);

@@ -206,33 +206,36 @@ pub struct Stamp {
 
 impl Stamp {
     /// A blank tape, with a seed that no other step of the dispatch has.
+    #[inline]
     pub fn tape(self, run: u32, step: u32) -> Tape {
         let place = u128::from(run) << 32 | u128::from(step);
         Tape::blank(self.clock, (u128::from_le_bytes(self.seed) ^ place).to_le_bytes())
     }
 
-    /// Completes the step at this place in the dispatch. A prelude that is dated in the future is
+    /// Completes the step at this place in the dispatch.
+    pub fn complete(self, run: u32, step: u32, spec: StepSpec) -> Step {
+        let StepSpec { request, tape, resumed } = spec;
+        let tape = tape.and_then(|tape| self.dated(*tape, resumed));
+        Step { request, tape: tape.unwrap_or_else(|| self.tape(run, step)), resumed }
+    }
+
+    /// Gives a dispatched tape the time of its turn. A prelude that is dated in the future is
     /// dropped, as an entity's time could never be put back. Its handler then asks for another.
     ///
     /// A damaged prelude is kept whatever its date, so that the copy reports it as bad input. A
     /// copy that dropped it would differ from the rest of its crew, and be blamed for that.
-    pub fn complete(self, run: u32, step: u32, spec: StepSpec) -> Step {
-        let StepSpec { request, tape, resumed } = spec;
-        let tape = match tape {
-            Some(logged) if resumed => logged.resumed_at(self.clock),
+    #[inline]
+    pub fn dated(self, tape: Tape, resumed: bool) -> Option<Tape> {
+        if resumed {
+            return Some(tape.resumed_at(self.clock));
+        }
+        if tape.prelude.is_none() {
             // It has only a seed and loans.
-            Some(tape) if tape.prelude.is_none() => {
-                Tape { began: self.clock, turn: self.clock, ..*tape }
-            }
-            Some(prelude)
-                if prelude.latest_reading() <= self.clock + CLOCK_SKEW
-                    || !prelude.events.iter().all(Event::is_intact) =>
-            {
-                Tape { turn: self.clock, ..*prelude }
-            }
-            _ => self.tape(run, step),
-        };
-        Step { request, tape, resumed }
+            return Some(Tape { began: self.clock, turn: self.clock, ..tape });
+        }
+        let is_kept = tape.latest_reading() <= self.clock + CLOCK_SKEW
+            || !tape.events.iter().all(Event::is_intact);
+        is_kept.then(|| Tape { turn: self.clock, ..tape })
     }
 }
 

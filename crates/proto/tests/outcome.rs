@@ -15,6 +15,7 @@ fn a_borrowed_commit_encodes_as_an_owned_one() {
         let record = RecordRef::new(&entity, number, number as u32, Timestamp(number), &value);
         let (delay, body) = (Some(Duration::from_secs(number)), "{}".into());
         let send = Outgoing { to: entity.clone(), handler: "in".into(), body, delay, bounce: None };
+        let bouncing = Outgoing { delay: None, bounce: Some("back".into()), ..send.clone() };
         let effect = Effect {
             ordinal: 300,
             service: "bank".into(),
@@ -31,12 +32,12 @@ fn a_borrowed_commit_encodes_as_an_owned_one() {
             handler: "transfer".into(),
             events: "[1]".into(),
             result: "null".into(),
-            sends: vec![send; items],
+            sends: [send, bouncing].into_iter().cycle().take(items).collect(),
             effects: vec![effect; items / 2],
             findings: Findings { unknown: vec![200; items], refused: vec![1; items / 2], settled },
         };
         let Commit { handler, events, result, sends, effects, findings, .. } = &commit;
-        let mut encoded = Vec::new();
+        let (sends, mut encoded) = (&sends.iter().cloned().collect(), Vec::new());
         CommitRef { record, handler, events, result, sends, effects, findings }
             .encode_into(&mut encoded);
         encoded.extend(9_u64.to_le_bytes());

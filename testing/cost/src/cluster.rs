@@ -10,7 +10,7 @@ use twinrun_client::{Answer, Error, Invocation, Patience, Question};
 use twinrun_handler::Wire;
 use twinrun_handler::claims::{Claimed, Claims};
 use twinrun_handler::engine::{
-    self, Command, Executor, ExecutorId, Frontend, Identity, LinkId, Notice, Update,
+    self, Command, Executor, ExecutorId, Frontend, Identity, LinkId, Notice,
 };
 use twinrun_handler::http::HttpResponse;
 use twinrun_keeper::{ClientId, Config, Input, Lane, Output, Router, Tuning};
@@ -85,7 +85,6 @@ struct Worker {
     /// For runs, and for preludes.
     executors: [Executor; 2],
     commands: [Vec<Command>; 2],
-    updates: Vec<(ExecutorId, Update)>,
     claims: Claims<usize>,
     lookups: VecDeque<(u64, engine::TaskId)>,
     payouts: VecDeque<(u64, ClaimReport)>,
@@ -376,14 +375,13 @@ impl Worker {
         let executor =
             |id| Executor::new(ExecutorId(id), twinrun_ledger::app(), identity, Faults::new(0));
         let answer = |body: &str| HttpResponse::new(200, body.to_owned()).to_bytes().unwrap();
-        let (commands, updates, lookups, payouts, core, inputs, outputs) = Default::default();
+        let (commands, lookups, payouts, core, inputs, outputs) = Default::default();
         Self {
             frontend: Frontend::new(identity, 8, Faults::new(0)),
             executors: [0, 1].map(executor),
             claims: Claims::new(member.node, identity.incarnation, Faults::new(0)),
             answers: [r#"{"score":42}"#, r#"{"status":"paid"}"#].map(answer),
             commands,
-            updates,
             lookups,
             payouts,
             core,
@@ -443,12 +441,7 @@ impl Worker {
         while self.commands.iter().any(|it| !it.is_empty()) {
             as_role(Role::WorkerRuns, || self.execute(now, 0));
             as_role(Role::WorkerPreludes, || self.execute(now, 1));
-            as_role(Role::WorkerSocket, || {
-                self.updates
-                    .drain(..)
-                    .for_each(|(from, update)| self.frontend.update(from, update));
-                self.sort_commands();
-            });
+            as_role(Role::WorkerSocket, || self.sort_commands());
         }
         as_role(Role::WorkerSocket, || {
             self.frontend.flush(now.moment, Duration::ZERO);
@@ -497,11 +490,8 @@ impl Worker {
     }
 
     fn execute(&mut self, now: Now, on: u16) {
-        let (executor, updates) = (&mut self.executors[usize::from(on)], &mut self.updates);
-        let mut collect = |executor: &mut Executor| {
-            let taken = executor.take_updates(Duration::from_micros(5));
-            updates.extend(taken.map(|update| (ExecutorId(on), update)));
-        };
+        let (executor, frontend) = (&mut self.executors[usize::from(on)], &mut self.frontend);
+        let mut collect = |executor: &mut _| frontend.collect(executor, Duration::from_micros(5));
         for command in self.commands[usize::from(on)].drain(..) {
             match command {
                 Command::Queue(batch) => batch.for_each(|work| {

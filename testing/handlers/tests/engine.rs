@@ -12,7 +12,7 @@ use echo::Echo;
 use serde::{Deserialize, Serialize};
 use twinrun_handler::author::*;
 use twinrun_handler::engine::{
-    Command, Engine, Executor, ExecutorId, Frontend, Identity, LinkId, Output, TaskId, Update,
+    Command, Engine, Executor, ExecutorId, Frontend, Identity, LinkId, Output, TaskId,
 };
 use twinrun_proto::disk::LogId;
 use twinrun_proto::fault::{Fault, FaultKind, Faults};
@@ -518,14 +518,14 @@ fn a_run_stops_before_its_clock_reading_is_stale() {
 }
 
 /// A lead's executor that got to this message's work only at `now`.
-fn executor_given(message: ToWorker, now: Now) -> Executor {
+fn executor_given(message: ToWorker, now: Now) -> (Executor, Frontend) {
     let identity = Worker::identity(LEAD);
     let mut frontend = Frontend::new(identity, 1, Faults::new(0));
     let mut executor = Executor::new(ExecutorId(0), app(), identity, Faults::new(0));
     frontend.handle(NOW, LINK, message);
     let Some(Command::Queue(batch)) = frontend.poll_command() else { panic!() };
     batch.for_each(|work| executor.start(now, work));
-    executor
+    (executor, frontend)
 }
 
 #[test]
@@ -537,7 +537,7 @@ fn each_event_of_a_replayed_tape_is_a_sign_of_life() {
     };
     tape.events.push(Event::new(call, asked, NOW.wall, Observed::NotSent("withheld".into())));
     (suspended.tape, suspended.resumed) = (*tape, true);
-    assert_eq!(executor_given(dispatch(None, vec![suspended]), NOW).progress().steps(), 2);
+    assert_eq!(executor_given(dispatch(None, vec![suspended]), NOW).0.progress().steps(), 2);
 }
 
 #[test]
@@ -546,9 +546,15 @@ fn work_starts_however_long_it_has_waited_for_a_thread() {
     let preludes = Preludes { attempt: ATTEMPT, salt: Default::default(), steps: steps.clone() };
     for message in [dispatch(None, steps), ToWorker::Preludes(preludes)] {
         for waited in [4, 6, 30] {
-            let mut executor = executor_given(message.clone(), after(waited * SECOND));
-            let updates: Vec<_> = executor.take_updates(Duration::ZERO).collect();
-            assert!(!matches!(updates[..], [Update::Ended(_)]), "dropped after {waited} s");
+            let (mut executor, mut frontend) =
+                executor_given(message.clone(), after(waited * SECOND));
+            frontend.collect(&mut executor, Duration::ZERO);
+            frontend.flush(NOW.moment, Duration::ZERO);
+            let is_reported = matches!(
+                frontend.poll_output(),
+                Some(Output::Send(_, FromWorker::Reports { .. } | FromWorker::Preludes { .. }))
+            );
+            assert!(is_reported, "dropped after {waited} s");
         }
     }
 }

@@ -6,6 +6,7 @@ mod services;
 
 use std::any::TypeId;
 use std::collections::BTreeMap;
+use std::pin::Pin;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -215,12 +216,15 @@ impl App {
 
         let start: Arc<Start> = Arc::new(move |invocation| {
             let handler = handler.clone();
-            Box::pin(async move {
+            // With the memory at hand first, the future is built in place and not copied.
+            let room = Box::new_uninit();
+            let future = Box::write(room, async move {
                 let input = decode(&invocation)?;
                 let cx = Context::new(invocation);
                 let result = handler.call(cx.clone(), input).await;
                 cx.conclude(result)
-            })
+            });
+            Pin::from(future)
         });
 
         let registry = Arc::make_mut(&mut self.0);

@@ -33,7 +33,7 @@ impl<S: State> Context<S> {
     {
         let invocation = self.invocation.clone();
         let to = invocation.require(Entity::new(T::TYPE, key));
-        let name = invocation.name_of::<H>(Invoker::Send);
+        let name = invocation.name_of::<H>(Invoker::Send).clone();
         let body = invocation.encode_checked("a call's input", &input);
         let start = move |callee: Rc<Invocation>| {
             async move {

@@ -5,15 +5,13 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinrun_proto::fault::FaultKind;
-use twinrun_proto::names::check_new_key;
-use twinrun_proto::outcome::Outgoing;
 use twinrun_proto::timer::TimerId;
-use twinrun_proto::{Entity, Name, Seal};
 
 use super::{Bounced, Context, Handler, Infallible, Posting};
-use crate::invocation::{Call, Invocation, Invoker, text};
+use crate::invocation::{HeldSend, Invoker};
 use crate::state::State;
+
+const INPUT: &str = "a send's input";
 
 impl<S: State> Context<S> {
     /// Invokes `handler` on the entity with this key, exactly once, if this handler commits.
@@ -27,8 +25,12 @@ impl<S: State> Context<S> {
         _handler: H,
         input: I,
     ) -> Sent<'_, S, I> {
-        let to = self.invocation.require(Entity::new(T::TYPE, key));
-        self.send_to(to, self.invocation.name_of::<H>(Invoker::Send), input)
+        let invocation = &*self.invocation;
+        let to = invocation.receiver(T::TYPE, key);
+        let handler = invocation.name_of::<H>(Invoker::Send);
+        let held =
+            invocation.with_checked(INPUT, &input, |text| invocation.send(to, handler, text));
+        Sent { held, types: PhantomData }
     }
 
     /// Like [`send`](Self::send), to a handler that cannot decline. So it commits if and only if this
@@ -39,33 +41,10 @@ impl<S: State> Context<S> {
         _handler: H,
         input: I,
     ) {
-        let to = self.invocation.require(Entity::new(T::TYPE, key));
-        // Its receiver could never be created.
-        self.invocation.require(check_new_key("entity key", key));
-        let handler = self.invocation.name_of::<Infallible<H>>(Invoker::Posting);
-        let Sent { index, .. } = self.send_to(to, handler, input);
-        self.invocation.writes.borrow_mut().sends[index].bounce = Some(Outgoing::POSTING.into());
-    }
-
-    #[inline]
-    fn send_to<I: Serialize + DeserializeOwned + PartialEq>(
-        &self,
-        to: Entity,
-        handler: Name,
-        input: I,
-    ) -> Sent<'_, S, I> {
         let invocation = &*self.invocation;
-        let mut body = invocation.encode_checked("a send's input", &input);
-        if let Some(damage) = invocation.chance(FaultKind::FlipCall) {
-            body = damage.json(&body);
-        }
-        let arguments = Seal::of(&(&to, &handler, &body));
-        invocation.call(Call::Send, arguments, || format!("{to} {handler} {}", text(&body)));
-        invocation.hold(to.as_str().len() + body.len());
-
-        let sends = &mut invocation.writes.borrow_mut().sends;
-        sends.push(Outgoing { to, handler, body, delay: None, bounce: None });
-        Sent { invocation, index: sends.len() - 1, types: PhantomData }
+        let to = invocation.receiver_of_posting(T::TYPE, key);
+        let handler = invocation.name_of::<Infallible<H>>(Invoker::Posting);
+        invocation.with_checked(INPUT, &input, |text| invocation.post(to, handler, text));
     }
 
     /// Sets a durable timer: invokes `handler` on this entity once `delay` has passed. Keep its ID in
@@ -76,44 +55,33 @@ impl<S: State> Context<S> {
         handler: impl Handler<S, I>,
         input: I,
     ) -> TimerId {
-        let sent = self.send(self.key(), handler, input).after(delay);
-        TimerId::new(self.invocation.step.request.subject.seal, sent.index)
+        self.send(self.key(), handler, input).after(delay).held.timer()
     }
 
     /// Cancels a timer of this entity if this handler commits. The timer's handler then never
     /// commits, even if it is already due. It does nothing if that has committed, or if the timer
     /// is another entity's.
     pub fn cancel(&self, timer: TimerId) {
-        let invocation = &*self.invocation;
-        let cancellation = timer.cancellation(self.entity().clone());
-        invocation.hold(cancellation.to.as_str().len() + cancellation.body.len());
-        invocation.call(Call::Cancel, Seal::of(&timer), || timer.to_string());
-        let mut writes = invocation.writes.borrow_mut();
-        writes.sends.push(cancellation);
-        writes.cancels_timer = true;
+        self.invocation.cancel(timer);
     }
 }
 
 /// A send that is held until its handler commits, and can still be adjusted.
 pub struct Sent<'a, S, I> {
-    invocation: &'a Invocation,
-    index: usize,
+    held: HeldSend<'a>,
     types: PhantomData<fn(S, I)>,
 }
 
 impl<S: State, I> Sent<'_, S, I> {
     /// Delays the send. The caller's reply does not wait for a delayed send.
     pub fn after(self, delay: Duration) -> Self {
-        self.invocation.amend(Seal::of(&delay), || format!("after {delay:?}"));
-        self.invocation.writes.borrow_mut().sends[self.index].delay = Some(delay);
+        self.held.delay(delay);
         self
     }
 
     /// Invokes `handler` on the sender if the receiver declines the send.
     pub fn bounce<H: Handler<S, Bounced<I>>>(self, _handler: H) -> Self {
-        let name = self.invocation.name_of::<H>(Invoker::Bounce);
-        self.invocation.amend(Seal::of_bytes(name.as_bytes()), || format!("bouncing to {name}"));
-        self.invocation.writes.borrow_mut().sends[self.index].bounce = Some(name);
+        self.held.bounce_to(self.held.invocation().name_of::<H>(Invoker::Bounce));
         self
     }
 }

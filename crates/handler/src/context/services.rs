@@ -48,7 +48,7 @@ impl<S: State> Context<S> {
     /// is invoked on this entity once it is known whether it happened.
     pub fn effect<E: Effect, H: Handler<S, Outcome<E>>>(&self, effect: E, _on_outcome: H) {
         let invocation = &*self.invocation;
-        let on_outcome = invocation.name_of::<H>(Invoker::Outcome);
+        let on_outcome = invocation.name_of::<H>(Invoker::Outcome).clone();
         let mut held = prepare(invocation, &effect, invocation.take_ordinal(), on_outcome, None);
         let describe = || format!("{} {}", E::SERVICE, E::Request::describe(&held.request));
         invocation.call(Call::Effect, Seal::of(&held), describe);
@@ -99,8 +99,8 @@ impl<S: State> Context<S> {
         let ordinal = (invocation.rules == Rules::Current).then(|| invocation.take_ordinal());
         async move {
             let ordinal = ordinal.unwrap_or_else(|| invocation.take_ordinal());
-            let on_outcome = invocation.name_of::<H>(Invoker::Outcome);
-            let on_orphan = Some(invocation.name_of::<R>(Invoker::Repair));
+            let on_outcome = invocation.name_of::<H>(Invoker::Outcome).clone();
+            let on_orphan = Some(invocation.name_of::<R>(Invoker::Repair).clone());
             let question = Question::Effect {
                 effect: Box::new(prepare(&invocation, &effect, ordinal, on_outcome, on_orphan)),
                 rule: rule::<E>,

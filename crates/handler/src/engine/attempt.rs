@@ -7,8 +7,9 @@ use twinrun_proto::tape::Event;
 use twinrun_proto::worker::{Events, FromWorker, ReportHead, RunReports};
 use twinrun_proto::{Moment, Seal};
 
+use super::ExecutorId;
 use super::recent::Finished;
-use super::{ExecutorId, Ran};
+use super::updates::Ran;
 use crate::invocation::Role;
 
 pub(super) struct Attempt {

@@ -6,14 +6,22 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use twinrun_proto::cursor::Cursor;
+use serde::de::DeserializeOwned;
+use twinrun_proto::cursor::{Cursor, as_text};
 use twinrun_proto::limits::STAMP_LIFE;
 use twinrun_proto::request::{Origin, Purpose, Record, RecordRef, Request, Subject};
 use twinrun_proto::stream::Epoch;
-use twinrun_proto::worker::{Dispatch, Runs, Step, StepSpec};
-use twinrun_proto::{Entity, Moment, Now, Seal, Timestamp, codec};
+use twinrun_proto::worker::{Dispatch, Runs, Step};
+use twinrun_proto::{Entity, Moment, Now, Seal, ShardId, codec, encoded_record};
 
 use crate::invocation::Seals;
+
+pub(super) struct DispatchedRun {
+    pub dispatch: Arc<Dispatch>,
+    /// Where it starts among the dispatch's runs.
+    pub start: u32,
+    pub arrived: Moment,
+}
 
 /// Where each run starts in the encoding, or `None` if that is malformed.
 pub(super) fn starts(runs: &Runs) -> Option<Vec<u32>> {
@@ -41,132 +49,141 @@ pub(super) struct DispatchedSteps {
     run: u32,
     next: u32,
     count: u32,
-    unread_bytes: usize,
+    /// Where the next step starts in the encoding.
+    start: usize,
 }
 
 impl DispatchedSteps {
-    /// Also gives the state that the run was dispatched with.
+    /// Also sets `record` to the state that the run was dispatched with.
     #[inline]
     pub fn new(
-        dispatch: Arc<Dispatch>,
-        arrived: Moment,
+        DispatchedRun { dispatch, start, arrived }: DispatchedRun,
         run: u32,
-        start: u32,
-    ) -> Option<(Self, Option<Record>)> {
+        record: &mut Option<Record>,
+    ) -> Option<Self> {
         let encoded = &dispatch.runs.encoded;
         let mut rest = Cursor(&encoded[start as usize..]);
-        let (record, count) = read_head(&mut rest)?;
-        let record = record.map(|RecordRef { version, schema, at, value, seal }| Record {
+        let (stored, count) = read_head(&mut rest)?;
+        *record = stored.map(|RecordRef { version, schema, at, value, seal }| Record {
             version,
             schema,
             at,
             value: encoded.slice_ref(value),
             seal,
         });
-        let unread_bytes = rest.0.len();
-        Some((Self { dispatch, arrived, run, next: 0, count, unread_bytes }, record))
+        let start = encoded.len() - rest.0.len();
+        Some(Self { dispatch, arrived, run, next: 0, count, start })
     }
 
     /// Whether the dispatch's clock reading is still fit to give a handler.
+    #[inline]
     pub fn is_fresh(&self, now: Now) -> bool {
         now.moment - self.arrived <= STAMP_LIFE && self.dispatch.stamp.clock.is_near(now.wall)
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.next == self.count
     }
 
-    #[inline]
-    pub fn take(&mut self) -> Option<(Step, Seals)> {
+    pub fn is_timer_next(&self) -> bool {
+        let next = StepRef::read(&mut Cursor(&self.dispatch.runs.encoded[self.start..]));
+        next.is_some_and(|it| {
+            matches!(it.origin, OriginRef::Send { purpose: Purpose::Timer(_), .. })
+        })
+    }
+
+    /// Decodes the next step over `step`, field by field, as a step is too large to move cheaply.
+    pub fn take_into(&mut self, step: &mut Step) -> Option<Seals> {
         if self.is_empty() {
             return None;
         }
         let Dispatch { stamp, runs: Runs { encoded, .. }, .. } = &*self.dispatch;
-        let mut rest = Cursor(&encoded[encoded.len() - self.unread_bytes..]);
-        let step = StepRef::read(&mut rest)?;
-        let completed = stamp.complete(self.run, self.next, step.decode(encoded)?);
-        (self.next, self.unread_bytes) = (self.next + 1, rest.0.len());
-        Some((completed, step.seals()))
+        let mut rest = Cursor(&encoded[self.start..]);
+        let next = StepRef::read(&mut rest)?;
+        next.decode_into(&mut step.request, encoded)?;
+        let tape = match next.tape {
+            None => None,
+            Some(tape) => stamp.dated(codec::decode(tape).ok()?, next.resumed),
+        };
+        step.tape = tape.unwrap_or_else(|| stamp.tape(self.run, self.next));
+        step.resumed = next.resumed;
+        (self.next, self.start) = (self.next + 1, encoded.len() - rest.0.len());
+        Some(next.seals())
     }
 }
 
 /// A run's state, and how many steps follow.
 #[inline(always)]
 fn read_head<'a>(from: &mut Cursor<'a>) -> Option<(Option<RecordRef<'a>>, u32)> {
-    let record = match from.flag()? {
-        false => None,
-        true => Some(RecordRef {
-            version: from.varint()?,
-            schema: from.varint()?.try_into().ok()?,
-            at: Timestamp(from.word()?),
-            value: from.bytes()?,
-            seal: Seal(from.word()?),
-        }),
-    };
+    let record = if from.flag()? { Some(encoded_record::read(from)?) } else { None };
     Some((record, from.count()?.try_into().ok()?))
 }
 
-/// An encoded [`StepSpec`], in pieces.
+/// An encoded [`StepSpec`](twinrun_proto::worker::StepSpec), in pieces. Its texts are checked only
+/// when they are decoded.
 struct StepRef<'a> {
     /// The encoding of the entity, the origin and the seal.
     subject: &'a [u8],
+    entity: &'a [u8],
     origin: OriginRef<'a>,
     seal: Seal,
     /// The encoding of the handler and the body.
     call: &'a [u8],
+    handler: &'a [u8],
     body: &'a [u8],
-    trace: Option<&'a str>,
+    trace: Option<&'a [u8]>,
     tape: Option<&'a [u8]>,
     resumed: bool,
 }
 
 enum OriginRef<'a> {
-    Client { key: &'a str },
-    Other(Origin),
+    Client { key: &'a [u8] },
+    Send { from: ShardId, to: ShardId, epoch: Epoch, position: u64, purpose: Purpose },
+    Query { nonce: Seal },
 }
 
 impl<'a> StepRef<'a> {
     #[inline(always)]
     fn read(from: &mut Cursor<'a>) -> Option<Self> {
         let start = *from;
-        let _entity = from.bytes()?;
-        let (origin, seal) = (read_origin(from)?, Seal(from.word()?));
+        let (entity, origin, seal) = (from.bytes()?, read_origin(from)?, Seal(from.word()?));
         let (subject, start) = (from.since(start), *from);
-        let (_handler, body) = (from.bytes()?, from.bytes()?);
-        let (call, trace) = (from.since(start), from.optional_text()?);
+        let (handler, body) = (from.bytes()?, from.bytes()?);
+        let call = from.since(start);
+        let trace = if from.flag()? { Some(from.bytes()?) } else { None };
         let tape = if from.flag()? { Some(read_tape(from)?) } else { None };
-        Some(Self { subject, origin, seal, call, body, trace, tape, resumed: from.flag()? })
+        let resumed = from.flag()?;
+        Some(Self { subject, entity, origin, seal, call, handler, body, trace, tape, resumed })
     }
 
     #[inline(always)]
-    fn decode(&self, within: &Bytes) -> Option<StepSpec> {
-        let origin = match &self.origin {
-            OriginRef::Client { key } => Origin::Client { key: (*key).into() },
-            OriginRef::Other(origin) => origin.clone(),
+    fn decode_into(&self, request: &mut Request, within: &Bytes) -> Option<()> {
+        let Request { subject: Subject { entity, origin, seal }, handler, body, trace } = request;
+        *entity = Entity::decoded(as_text(self.entity)?);
+        *origin = match self.origin {
+            OriginRef::Client { key } => Origin::Client { key: as_text(key)?.into() },
+            OriginRef::Send { from, to, epoch, position, purpose } => {
+                Origin::Send { from, to, epoch, position, purpose }
+            }
+            OriginRef::Query { nonce } => Origin::Query { nonce },
         };
-        let request = Request {
-            subject: Subject {
-                entity: Entity::decoded(Cursor(self.subject).text()?),
-                origin,
-                seal: self.seal,
-            },
-            handler: Cursor(self.call).text()?.into(),
-            body: within.slice_ref(self.body),
-            trace: self.trace.map(Box::from),
+        *seal = self.seal;
+        *handler = as_text(self.handler)?.into();
+        *body = within.slice_ref(self.body);
+        *trace = match self.trace {
+            Some(trace) => Some(as_text(trace)?.into()),
+            None => None,
         };
-        let tape = self.tape.map(codec::decode).transpose().ok()?;
-        Some(StepSpec { request, tape, resumed: self.resumed })
+        Some(())
     }
 
     #[inline(always)]
     fn seals(&self) -> Seals {
         let named = &self.subject[..self.subject.len() - size_of::<Seal>()];
-        let sealed = |out: &mut Vec<u8>| [named, self.call].iter().for_each(|it| out.extend(*it));
         let due = match self.origin {
-            OriginRef::Other(Origin::Query { .. }) => {
-                Request::seal_of_encoded_query(named, self.call)
-            }
-            _ => codec::with_written(sealed, Seal::of_bytes),
+            OriginRef::Query { .. } => Request::seal_of_encoded_query(named, self.call),
+            _ => Seal::of_pieces([named, self.call]),
         };
         Seals { is_intact: due == self.seal, subject: Seal::of_bytes(self.subject) }
     }
@@ -175,26 +192,38 @@ impl<'a> StepRef<'a> {
 #[inline(always)]
 fn read_origin<'a>(from: &mut Cursor<'a>) -> Option<OriginRef<'a>> {
     Some(match from.varint()? {
-        0 => OriginRef::Client { key: from.text()? },
-        1 => OriginRef::Other(Origin::Send {
+        0 => OriginRef::Client { key: from.bytes()? },
+        1 => OriginRef::Send {
             from: from.shard()?,
             to: from.shard()?,
             epoch: Epoch(from.word()?),
             position: from.varint()?,
-            purpose: from.decode::<Purpose>()?,
-        }),
-        2 => OriginRef::Other(Origin::Query { nonce: Seal(from.word()?) }),
+            purpose: match () {
+                () if from.skip([0]) => Purpose::Plain,
+                () if from.skip([1]) => Purpose::Bouncing,
+                () => decode_rare(from)?,
+            },
+        },
+        2 => OriginRef::Query { nonce: Seal(from.word()?) },
         _ => return None,
     })
 }
 
+/// The codec gets a copy of the cursor, so that the caller's can stay in registers.
+#[inline(always)]
+fn decode_rare<T: DeserializeOwned>(from: &mut Cursor) -> Option<T> {
+    let mut copy = *from;
+    copy.decode().inspect(|_| *from = copy)
+}
+
 /// Passes over a [`Tape`](twinrun_proto::tape::Tape), and gives its encoding.
+#[inline(always)]
 fn read_tape<'a>(from: &mut Cursor<'a>) -> Option<&'a [u8]> {
     const DONE: u64 = 2;
     const ATTEMPT: u64 = 4;
     let start = *from;
     let (_began, _turn, _seed) = (from.word()?, from.word()?, [from.word()?, from.word()?]);
-    let _prelude: Option<u32> = from.decode()?;
+    let _prelude = if from.flag()? { Some(from.varint()?) } else { None };
     for _ in 0..from.count()? {
         let (_call, _asked, _at) = (from.varint()?, from.word()?, from.word()?);
         match from.varint()? {
@@ -212,8 +241,8 @@ mod tests {
     use twinrun_proto::effect::{EffectId, EffectKey};
     use twinrun_proto::outcome::AttemptId;
     use twinrun_proto::tape::{Event, Observed, Tape};
-    use twinrun_proto::worker::{Run, Stamp};
-    use twinrun_proto::{BuildId, InvocationId, NodeId, ShardId};
+    use twinrun_proto::worker::{Run, Stamp, StepSpec};
+    use twinrun_proto::{BuildId, InvocationId, NodeId, Timestamp};
 
     use super::*;
 
@@ -235,7 +264,7 @@ mod tests {
         let entity = Entity::new("account", "änn").unwrap();
         let effect = EffectKey { shard: ShardId(300), id: EffectId::new(InvocationId([1; 16]), 2) };
         let (from, to, epoch, position) = (ShardId(1), ShardId(300), Epoch(9), 1 << 40);
-        let sends = [Purpose::Plain, Purpose::Bounce, Purpose::Repair(effect)]
+        let sends = [Purpose::Plain, Purpose::Bouncing, Purpose::Bounce, Purpose::Repair(effect)]
             .map(|purpose| Origin::Send { from, to, epoch, position, purpose });
         let request =
             |origin| Request::new(entity.clone(), origin, "pay".into(), "1".repeat(200).into());
@@ -263,17 +292,19 @@ mod tests {
         let dispatch = Arc::new(Dispatch::new(attempt, BuildId(0), stamp, NodeId(1), runs()));
         let starts = starts(&dispatch.runs).unwrap();
         assert_eq!(starts.len(), 3);
+        // Each is decoded over the last, of which nothing may remain.
+        let (mut step, mut record) = (stamp.complete(0, 0, runs()[0].steps[1].clone()), None);
         for ((index, run), start) in (0..).zip(runs()).zip(starts) {
             let first = run.steps.first().map(|step| step.request.subject.entity.clone());
             assert_eq!(entity(&dispatch.runs, start), first);
-            let (mut steps, record) =
-                DispatchedSteps::new(dispatch.clone(), Moment(0), index, start).unwrap();
+            let place = DispatchedRun { dispatch: dispatch.clone(), start, arrived: Moment(0) };
+            let mut steps = DispatchedSteps::new(place, index, &mut record).unwrap();
             assert_eq!(record, run.record);
             for (at, spec) in (0..).zip(run.steps) {
-                let seals = Seals::of(&spec.request);
-                assert_eq!(steps.take(), Some((stamp.complete(index, at, spec), seals)));
+                assert_eq!(steps.take_into(&mut step), Some(Seals::of(&spec.request)));
+                assert_eq!(step, stamp.complete(index, at, spec));
             }
-            assert!(steps.is_empty() && steps.take().is_none());
+            assert!(steps.is_empty() && steps.take_into(&mut step).is_none());
         }
     }
 

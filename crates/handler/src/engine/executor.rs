@@ -1,5 +1,6 @@
 //! Runs handlers on one thread, and keeps those that wait.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,24 +13,32 @@ use twinrun_proto::worker::FromWorker;
 use twinrun_proto::{Moment, Now};
 
 use super::run::RunCopy;
+use super::updates::{Update, Updates};
 use super::waits::{Wait, Waits, Window};
-use super::{Activity, ExecutorId, Identity, Notice, Output, RunId, Update, Work};
+use super::{Activity, ExecutorId, Identity, Notice, Output, RunId, Work};
 use crate::App;
-use crate::invocation::{Host, Stage, TaskId};
+use crate::invocation::{Host, TaskId};
 
 /// How far the two clocks of a machine may drift apart during a sleep.
 const SLEEP_SLACK: Duration = Duration::from_millis(100);
 /// How often a run that waits looks at its deadline, which shows whether the process was paused.
 const DEADLINE_TICK: Duration = Duration::from_secs(1);
 
-/// Each call of [`Self::start`] or [`Self::handle`] runs the user's code for one run at most.
+/// So many runs can wait at once, as preludes do, and the next as many need no new memory.
+const SPARES: usize = 64;
+
+/// Each call of [`Self::start`] or [`Self::handle`] runs the user's code for one run at most. After
+/// each, let the frontend [collect](super::Frontend::collect) what has come of it.
 pub struct Executor {
-    stage: Stage,
+    pub(super) id: ExecutorId,
+    host: Rc<Host>,
     identity: Identity,
     /// The runs that did not end at once, each with its deadline's timer.
     waiting: HashMap<RunId, (Box<RunCopy>, TaskId)>,
+    #[expect(clippy::vec_box, reason = "they pass to `waiting` and back without being moved")]
+    spares: Vec<Box<RunCopy>>,
     waits: Waits,
-    updates: Vec<Update>,
+    pub(super) updates: Updates,
     /// The run that was played last, if it waits again.
     played: Option<RunId>,
 }
@@ -37,9 +46,9 @@ pub struct Executor {
 impl Executor {
     pub fn new(id: ExecutorId, app: App, identity: Identity, faults: Faults) -> Self {
         let (pulse, shared) = Default::default();
-        let stage = Stage::new(Host { registry: app.into_registry(), faults, pulse, shared });
-        let (waiting, updates) = Default::default();
-        Self { stage, identity, waiting, waits: Waits::new(id), updates, played: None }
+        let host = Rc::new(Host { registry: app.into_registry(), faults, pulse, shared });
+        let (waiting, spares, updates, played) = Default::default();
+        Self { id, host, identity, waiting, spares, waits: Waits::new(id), updates, played }
     }
 
     /// Lets it see the time pass while handlers compute.
@@ -49,15 +58,17 @@ impl Executor {
 
     pub fn start(&mut self, now: Now, work: Work) {
         let run = work.id;
-        let Some(mut copy) = RunCopy::new(&mut self.stage, now, work) else {
-            return self.updates.push(Update::Ended(run));
-        };
-        let window = &mut Window::new(now, run, &mut self.waits, &mut self.updates);
-        if copy.play(&mut self.stage, &self.identity, window) {
-            return copy.retire(&mut self.stage);
+        let mut copy = self.spares.pop().unwrap_or_else(|| RunCopy::idle(self.host.clone()).into());
+        if copy.load(now, work).is_none() {
+            self.updates.push(Update::Ended(run));
+            return self.retire(copy);
+        }
+        if copy.play(&self.identity, &mut Window::new(now, run, &mut self.waits, &mut self.updates))
+        {
+            return self.retire(copy);
         }
         let deadline = self.waits.start(run, Wait::Deadline, now.moment + DEADLINE_TICK);
-        self.waiting.insert(run, (Box::new(copy), deadline));
+        self.waiting.insert(run, (copy, deadline));
         self.updates.push(Update::Waiting(run));
         self.played = Some(run);
     }
@@ -92,21 +103,24 @@ impl Executor {
         self.waits.earliest().map_or(Moment::NEVER, |(due, _)| due)
     }
 
-    /// What has happened since the last call, for which the thread was `busy` so long.
-    pub fn take_updates(&mut self, busy: Duration) -> impl Iterator<Item = Update> {
+    /// The thread was busy for this long in the latest call.
+    #[inline]
+    pub(super) fn note_busy(&mut self, busy: Duration) {
         if let Some((copy, _)) = self.played.take().and_then(|run| self.waiting.get_mut(&run)) {
             copy.note_busy(busy);
         }
-        self.updates.drain(..).map(move |mut update| {
-            if let Update::Ran(_, ran) = &mut update {
-                ran.add_busy(busy);
-            }
-            update
-        })
     }
 
     pub fn progress(&self) -> Arc<Activity> {
-        self.stage.host.pulse.clone()
+        self.host.pulse.clone()
+    }
+
+    #[inline]
+    fn retire(&mut self, mut copy: Box<RunCopy>) {
+        copy.clear();
+        if self.spares.len() < SPARES {
+            self.spares.push(copy);
+        }
     }
 
     fn finish(&mut self, now: Now, task: TaskId, observed: Observed) {
@@ -161,10 +175,10 @@ impl Executor {
         let Some((copy, deadline)) = self.waiting.get_mut(&run) else { return };
         input(copy);
         let window = &mut Window::new(now, run, &mut self.waits, &mut self.updates);
-        if copy.play(&mut self.stage, &self.identity, window) {
+        if copy.play(&self.identity, window) {
             self.waits.remove(*deadline);
             let (copy, _) = self.waiting.remove(&run).expect("it was just played");
-            copy.retire(&mut self.stage);
+            self.retire(copy);
         } else {
             self.played = Some(run);
         }
@@ -182,8 +196,8 @@ impl Executor {
     /// An overdue step is named only for the state that the steps before it left. Were they run again,
     /// they could leave another, and the step would hold its entity for as long again.
     fn report_earlier_steps(&mut self, run: RunId) {
-        if let Some(ran) = self.waiting.get_mut(&run).and_then(|(copy, _)| copy.cut_short()) {
-            self.updates.push(Update::Ran(run, ran));
+        let window = &mut Window::new(Now::default(), run, &mut self.waits, &mut self.updates);
+        if self.waiting.get_mut(&run).is_some_and(|(copy, _)| copy.cut_short(window)) {
             self.drop_run(run);
         }
     }
@@ -193,9 +207,10 @@ impl Executor {
     }
 
     fn drop_run(&mut self, run: RunId) {
-        let Some((copy, deadline)) = self.waiting.remove(&run) else { return };
+        let Some((mut copy, deadline)) = self.waiting.remove(&run) else { return };
         self.waits.remove(deadline);
         copy.stop(&mut Window::new(Now::default(), run, &mut self.waits, &mut self.updates));
         self.updates.push(Update::Ended(run));
+        self.retire(copy);
     }
 }

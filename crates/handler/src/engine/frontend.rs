@@ -16,13 +16,12 @@ use twinrun_proto::worker::{
 use twinrun_proto::{Entity, Moment, Now, Seal, Sealed};
 
 use super::attempt::{Attempt, RunState};
-use super::dispatched;
+use super::dispatched::{self, DispatchedRun};
 use super::recent::{Finished, Recent};
 use super::shared::KeptTables;
+use super::updates::{Ran, Update};
 use super::work::Input;
-use super::{
-    Batch, Command, ExecutorId, Identity, LinkId, Notice, Output, Ran, RunId, Update, Work,
-};
+use super::{Batch, Command, Executor, ExecutorId, Identity, LinkId, Notice, Output, RunId, Work};
 use crate::invocation::Role;
 
 /// An attempt's reports wait this long for the rest of it, so that they share a packet.
@@ -169,15 +168,23 @@ impl Frontend {
         keys.into_iter().for_each(|key| self.cancel(key));
     }
 
-    pub fn update(&mut self, from: ExecutorId, update: Update) {
-        match update {
-            Update::Output(output) => self.outputs.push_back(*output),
-            Update::Waiting(run) => self.note_waiting(from, run),
-            Update::Ran(run, ran) => self.note_report(run, &ran),
-            Update::Recorded(run, events) => {
-                self.amend(run, |it| it.note_recording(run.index, events));
+    /// Takes what has come of an executor's latest call, for which its thread was `busy` so long.
+    pub fn collect(&mut self, executor: &mut Executor, busy: Duration) {
+        executor.note_busy(busy);
+        while let Some(update) = executor.updates.pop() {
+            match update {
+                Update::Output(output) => self.outputs.push_back(*output),
+                Update::Waiting(run) => self.note_waiting(executor.id, run),
+                Update::Ran(run, mut ran) => {
+                    ran.add_busy(busy);
+                    self.note_report(run, &ran);
+                    executor.updates.give_back(ran);
+                }
+                Update::Recorded(run, events) => {
+                    self.amend(run, |it| it.note_recording(run.index, events));
+                }
+                Update::Ended(run) => self.drop_run(run),
             }
-            Update::Ended(run) => self.drop_run(run),
         }
     }
 
@@ -192,7 +199,7 @@ impl Frontend {
             open.open_runs().filter(is_there).map(move |(index, _)| RunId { link, attempt, index })
         });
         for run in runs.filter(|run| Some(*run) != except).collect::<Vec<_>>() {
-            self.update(executor, Update::Ended(run));
+            self.drop_run(run);
             self.commands.push_back(Command::Notify(executor, Notice::Cancel(run)));
         }
     }
@@ -298,10 +305,9 @@ impl Frontend {
         }
         let mut ready = Vec::with_capacity(starts.len());
         for (index, start) in (0..).zip(starts) {
-            let (dispatch, arrived) = (dispatch.clone(), now.moment);
-            let input = Input::Dispatched { dispatch, start, arrived, inherited: None };
-            let work =
-                Work { id: RunId { link, attempt, index }, role, input, shared: shared.clone() };
+            let run = DispatchedRun { dispatch: dispatch.clone(), start, arrived: now.moment };
+            let input = Input::Dispatched { run, inherited: None };
+            let work = Work { id: RunId { link, attempt, index }, role, input, shared: shared.clone() };
             match predecessors.get(index as usize) {
                 None => ready.push(work),
                 Some(&Predecessor { attempt, run: index }) => {
@@ -335,7 +341,7 @@ impl Frontend {
     }
 
     /// Ends a run that has nothing to report, and those that were to follow it.
-    fn drop_run(&mut self, run: RunId) {
+    pub fn drop_run(&mut self, run: RunId) {
         let mut next = Some(run);
         while let Some(run) = next {
             self.amend(run, |attempt| attempt.note_ended(run.index));

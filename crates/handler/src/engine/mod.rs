@@ -17,6 +17,7 @@ mod io;
 mod recent;
 mod run;
 mod shared;
+mod updates;
 mod waits;
 mod work;
 
@@ -31,7 +32,7 @@ use twinrun_proto::incident::{Harm, Suspect};
 use twinrun_proto::tape::Observed;
 use twinrun_proto::worker::{Pong, ToWorker};
 use twinrun_proto::{Moment, Now, Sealed};
-pub use work::{Batch, Command, Notice, Ran, RunId, Update, Work};
+pub use work::{Batch, Command, Notice, RunId, Work};
 
 use crate::App;
 pub use crate::invocation::{Activity, TaskId};
@@ -121,11 +122,12 @@ impl Engine {
     /// Passes commands and updates between the two until neither has more.
     fn settle(&mut self, now: Now) {
         loop {
-            for update in self.executor.take_updates(Duration::ZERO) {
-                self.frontend.update(ONLY, update);
-            }
+            self.frontend.collect(&mut self.executor, Duration::ZERO);
             match self.frontend.poll_command() {
-                Some(Command::Queue(batch)) => batch.for_each(|it| self.executor.start(now, it)),
+                Some(Command::Queue(batch)) => batch.for_each(|work| {
+                    self.executor.start(now, work);
+                    self.frontend.collect(&mut self.executor, Duration::ZERO);
+                }),
                 Some(Command::Notify(_, notice)) => self.executor.handle(now, notice),
                 Some(Command::Withdraw(..)) => {}
                 None => return self.frontend.flush(now.moment, Duration::ZERO),

@@ -8,7 +8,7 @@ use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::worker::{ReportHead, RunReports};
 
 use super::LinkId;
-use super::work::Ran;
+use super::updates::Ran;
 
 /// At a busy worker's pace this is a few hundred milliseconds of runs, and many round trips.
 const KEPT_BYTES: usize = 8 << 20;
@@ -134,7 +134,7 @@ mod tests {
         // Out of order: one that stopped early, one that left a commit, and one that left no state.
         for (run, left) in [(2, None), (0, Some(1..3)), (1, Some(4..4))] {
             let bytes = [&[3, run, 7, 8][..], &vec![0; padding]].concat();
-            let attestations = smallvec::smallvec![Seal(run.into())];
+            let attestations = vec![Seal(run.into())];
             let ran = Ran { attestations, bytes, outcome_bytes: 4, left, added: 0, busy_us: 0 };
             finished.push(ran.head(run.into()), &ran, is_disclosed, 2);
         }

@@ -1,33 +1,34 @@
 //! One copy of a run: its steps in order, each on the state that the one before left.
 
 use std::mem::{replace, take};
+use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use twinrun_proto::atomic::Rewritten;
-use twinrun_proto::cursor::Put;
-use twinrun_proto::effect::Salt;
+use twinrun_proto::cursor::{Cursor, Put};
 use twinrun_proto::incident::{Harm, Suspect};
 use twinrun_proto::limits::{ATTEMPT_TIME, BATCH_BYTES};
 use twinrun_proto::outcome::{AttemptId, Execution, Outcome, input_seal};
-use twinrun_proto::request::{Purpose, Record};
+use twinrun_proto::request::{Record, RecordRef};
 use twinrun_proto::shared::{self, SharedTable};
 use twinrun_proto::tape::Observed;
-use twinrun_proto::worker::{Events, FromWorker, Replayed, Report, Step};
+use twinrun_proto::worker::{Events, FromWorker, Replayed, Report};
 use twinrun_proto::{Moment, Now, Seal, Timestamp, codec, encoded_record};
 
 use super::dispatched::DispatchedSteps;
+use super::updates::{Ran, Update};
 use super::waits::Window;
-use super::work::{Input, Single};
-use super::{Identity, Output, Ran, RunId, Update, Work};
-use crate::invocation::{Played, Player, Role, Seals, Stage};
+use super::work::Input;
+use super::{Identity, Output, RunId, Work};
+use crate::invocation::{Host, Played, Player, Role, Seals};
 
+/// One serves many runs in turn, as building and moving it would cost as much as a cheap handler.
 pub(super) struct RunCopy {
-    role: Role,
-    salt: Salt,
     shared: SharedTable,
     player: Player,
     later_steps: Option<DispatchedSteps>,
-    ran: Ran,
+    ran: Box<Ran>,
     reported_bytes: usize,
     rewritten: Rewritten,
     /// A step has cancelled a timer. Replicas leave out a cancelled timer, which would void the steps
@@ -42,52 +43,74 @@ pub(super) struct RunCopy {
 }
 
 impl RunCopy {
-    /// `None` for a run with no steps, or one that has waited too long for its predecessor.
-    ///
-    /// A run that has only waited for a thread starts on the reading that was checked when it arrived.
-    /// If each copy could drop it, an overloaded pool would waste the other copies for ever.
-    #[inline]
-    pub fn new(
-        stage: &mut Stage,
-        now: Now,
-        Work { id, role, input, shared }: Work,
-    ) -> Option<Self> {
-        let (salt, player, later_steps) = match input {
-            Input::Dispatched { dispatch, start, arrived, inherited } => {
-                let salt = dispatch.stamp.salt;
-                let (mut steps, record) = DispatchedSteps::new(dispatch, arrived, id.index, start)?;
-                if inherited.is_some() && !steps.is_fresh(now) {
-                    return None;
-                }
-                let record = inherited.map_or(record, |left| codec::decode(&left).ok());
-                (salt, Player::new(stage, role, salt, steps.take()?, record), Some(steps))
-            }
-            Input::Single(single) => {
-                let Single { salt, record, step } = *single;
-                let seals = Seals::of(&step.request);
-                (salt, Player::new(stage, role, salt, (step, seals), record), None)
-            }
-        };
-        Some(Self {
-            role,
-            salt,
-            shared,
-            player,
-            later_steps,
-            ran: Ran::default(),
+    pub fn idle(host: Rc<Host>) -> Self {
+        Self {
+            shared: SharedTable::default(),
+            player: Player::idle(host),
+            later_steps: None,
+            ran: Box::default(),
             reported_bytes: 0,
             rewritten: Rewritten::default(),
             has_cancelled: false,
             lead_stops_at: None,
             early_events: Vec::new(),
-            deadline: now.moment + ATTEMPT_TIME,
-        })
+            deadline: Moment::NEVER,
+        }
+    }
+
+    /// Makes it idle again, once its run has ended.
+    #[inline]
+    pub fn clear(&mut self) {
+        // Every field is named, so that a new one cannot carry anything into the next run.
+        let Self {
+            shared,
+            player,
+            later_steps,
+            ran,
+            reported_bytes,
+            rewritten,
+            has_cancelled,
+            lead_stops_at,
+            early_events,
+            deadline: _,
+        } = self;
+        player.clear();
+        ran.clear();
+        early_events.clear();
+        (*shared, *later_steps, *rewritten) = Default::default();
+        (*reported_bytes, *has_cancelled, *lead_stops_at) = (0, false, None);
+    }
+
+    /// `None` for a run with no steps, or one that has waited too long for its predecessor.
+    ///
+    /// A run that has only waited for a thread starts on the reading that was checked when it arrived.
+    /// If each copy could drop it, an overloaded pool would waste the other copies for ever.
+    #[inline]
+    pub fn load(&mut self, now: Now, Work { id, role, input, shared }: Work) -> Option<()> {
+        (self.shared, self.deadline) = (shared, now.moment + ATTEMPT_TIME);
+        match input {
+            Input::Dispatched { run, inherited } => {
+                self.player.load(role, run.dispatch.stamp.salt, |step, record| {
+                    let steps =
+                        self.later_steps.insert(DispatchedSteps::new(run, id.index, record)?);
+                    if let Some(left) = inherited {
+                        steps.is_fresh(now).then(|| *record = decode_record(&left))?;
+                    }
+                    steps.take_into(step)
+                })
+            }
+            Input::Single(single) => self.player.load(role, single.salt, |step, record| {
+                (*step, *record) = (single.step, single.record);
+                Some(Seals::of(&step.request))
+            }),
+        }
     }
 
     /// The request that this copy waits on, if it can tell for itself that the handler is slow. A
     /// follower cannot if it waits only for the lead's word, as the lead's machine may be what is slow.
     pub fn witnessed_wait(&self, now: Timestamp) -> Option<(Suspect, Harm)> {
-        let is_witness = self.role != Role::Follower || self.player.would_wait_as_lead(now);
+        let is_witness =
+            self.player.role() != Role::Follower || self.player.would_wait_as_lead(now);
         // Work on a thread may have spent the time behind that of other requests, or on their locks.
         let harm = if self.player.has_used_a_thread() { Harm::Hung } else { Harm::OutOfTime };
         is_witness.then(|| (self.player.suspect(), harm))
@@ -119,107 +142,122 @@ impl RunCopy {
     }
 
     /// Plays as far as it can, and says whether the run has ended and been reported.
-    pub fn play(&mut self, stage: &mut Stage, identity: &Identity, window: &mut Window) -> bool {
-        let RunId { link, attempt, .. } = window.run;
-        stage.host.shared.show(&self.shared);
+    pub fn play(&mut self, identity: &Identity, window: &mut Window) -> bool {
+        self.player.shared_data().show(&self.shared);
         loop {
             window.step = self.ran.attestations.len() as u32;
             window.suspect = self.player.suspect();
             if self.lead_stops_at.is_some_and(|step| step != window.step) {
                 self.player.close_tape();
             }
-            let Some(Played { is_suspended, is_postponed, added, transcript }) =
-                self.player.play(window)
-            else {
+            let Some(Played { is_suspended, is_postponed }) = self.player.play(window) else {
                 return false;
             };
-            if self.role == Role::Prelude {
-                window.updates.push(Update::Recorded(window.run, added));
-                return true;
+            match self.player.role() {
+                Role::Prelude => {
+                    window.updates.push(Update::Recorded(window.run, self.player.take_added()));
+                    return true;
+                }
+                Role::Replay => {
+                    self.report_replay(identity, window);
+                    return true;
+                }
+                Role::Lead | Role::Follower => {}
             }
-            let attestation = self.attest(attempt, identity);
-            if self.role == Role::Replay {
-                let report = Report { outcome: self.player.outcome().to_vec().into(), attestation };
-                let shared = stage.host.shared.take_replayed();
-                let replayed = Replayed { attempt, report, calls: transcript, shared };
-                window.output(Output::Send(link, FromWorker::Replayed(Box::new(replayed))));
-                window.updates.push(Update::Ended(window.run));
-                return true;
+            self.report(self.attest(window.run.attempt, identity));
+            let added = self.player.added().len();
+            if self.later_steps.as_ref().is_none_or(DispatchedSteps::is_empty) {
+                self.ran.left = (!is_suspended).then(|| self.note_state_left());
+            } else if added == 0 && !is_suspended && self.load_next_step(is_postponed, window) {
+                continue;
             }
-            self.report(attestation);
-
-            // The keeper discards the steps after a send that needs a prelude or a loan, as they may have passed it.
-            let keeps_place =
-                is_postponed && self.player.step().request.subject.send_id().is_some();
-            let goes_on = added.is_empty()
-                && !is_suspended
-                && !keeps_place
-                && !self.player.outdates_shared()
-                && self.reported_bytes <= BATCH_BYTES;
-            self.has_cancelled |= self.player.cancels_timer();
-            let later = self.later_steps.as_mut().filter(|it| goes_on && !it.is_empty());
-            let next =
-                later.filter(|it| it.is_fresh(window.read_clock())).and_then(DispatchedSteps::take);
-            let Some(mut step) = next.filter(|(step, _)| !(self.has_cancelled && is_timer(step)))
-            else {
-                let is_whole = self.later_steps.as_ref().is_none_or(DispatchedSteps::is_empty);
-                let ran = self.conclude(is_whole && !is_suspended, added.len());
-                window.updates.push(Update::Ran(window.run, ran));
-                return true;
-            };
-            let record = match encoded_record::written_by(&self.player.outcome()) {
-                Some(written) => codec::decode(written).ok(),
-                None => self.player.record().cloned(),
-            };
-            self.rewritten.note(&self.player.outcome());
-            self.rewritten.update(&mut step.0.tape);
-            let next = Player::new(stage, self.role, self.salt, step, record);
-            replace(&mut self.player, next).retire(stage);
-            self.deadline = window.now.moment + ATTEMPT_TIME;
-            take(&mut self.early_events).into_iter().for_each(|early| self.follow(early));
+            self.conclude(added, window);
+            return true;
         }
     }
 
-    /// Ends the run before the step that waits. `None` if that is its first.
-    pub fn cut_short(&mut self) -> Option<Ran> {
-        (!self.ran.attestations.is_empty()).then(|| self.conclude(false, 0))
+    /// Says whether the run goes on.
+    fn load_next_step(&mut self, is_postponed: bool, window: &mut Window) -> bool {
+        let Some(steps) = &mut self.later_steps else { return false };
+        // The keeper discards the steps after a send that needs a prelude or a loan, as they may have passed it.
+        let keeps_place = is_postponed && self.player.step().request.subject.send_id().is_some();
+        self.has_cancelled |= self.player.cancels_timer();
+        if keeps_place
+            || self.player.outdates_shared()
+            || self.reported_bytes > BATCH_BYTES
+            || !steps.is_fresh(window.read_clock())
+            || self.has_cancelled && steps.is_timer_next()
+        {
+            return false;
+        }
+        let left = match encoded_record::written_by(&self.player.outcome()) {
+            Some(written) => decode_record(written),
+            None => self.player.record().cloned(),
+        };
+        self.rewritten.note(&self.player.outcome());
+        let (role, salt) = (self.player.role(), self.player.salt());
+        self.player.clear();
+        let loaded = self.player.load(role, salt, |step, record| {
+            *record = left;
+            steps.take_into(step).inspect(|_| self.rewritten.update(&mut step.tape))
+        });
+        self.deadline = window.now.moment + ATTEMPT_TIME;
+        if !self.early_events.is_empty() {
+            take(&mut self.early_events).into_iter().for_each(|early| self.follow(early));
+        }
+        loaded.is_some()
+    }
+
+    /// Ends the run before the step that waits, unless that is its first.
+    pub fn cut_short(&mut self, window: &mut Window) -> bool {
+        let has_steps = !self.ran.attestations.is_empty();
+        if has_steps {
+            self.conclude(0, window);
+        }
+        has_steps
+    }
+
+    #[cold]
+    fn report_replay(&mut self, identity: &Identity, window: &mut Window) {
+        let RunId { link, attempt, .. } = window.run;
+        let attestation = self.attest(attempt, identity);
+        let report = Report { outcome: self.player.outcome().to_vec().into(), attestation };
+        let shared = self.player.shared_data().take_replayed();
+        let replayed = Replayed { attempt, report, calls: self.player.take_transcript(), shared };
+        window.output(Output::Send(link, FromWorker::Replayed(Box::new(replayed))));
+        window.updates.push(Update::Ended(window.run));
     }
 
     /// Adds the step that has just ended.
     #[inline]
     fn report(&mut self, attestation: Seal) {
-        const LENGTH_BYTES_MAX: usize = 4;
         let outcome = self.player.outcome();
         self.reported_bytes += outcome.len();
         self.ran.attestations.push(attestation);
-        self.ran.bytes.reserve(LENGTH_BYTES_MAX + outcome.len());
         self.ran.bytes.put_bytes(&outcome);
+        self.ran.outcome_bytes = self.ran.bytes.len();
+    }
+
+    /// See [`Ran::left`].
+    #[inline]
+    fn note_state_left(&mut self) -> Range<usize> {
+        let (outcome, end) = (self.player.outcome(), self.ran.outcome_bytes);
+        if let Some(written) = encoded_record::written_by(&outcome) {
+            let start = end - outcome.len() + (written.as_ptr().addr() - outcome.as_ptr().addr());
+            return start..start + written.len();
+        }
+        self.player.record().inspect(|record| codec::encode_into(record, &mut self.ran.bytes));
+        end..self.ran.bytes.len()
     }
 
     #[inline]
-    fn conclude(&mut self, is_whole: bool, added: usize) -> Ran {
-        let mut ran = take(&mut self.ran);
-        let end = ran.bytes.len();
-        (ran.outcome_bytes, ran.added) = (end, added as u32);
-        ran.left = is_whole.then(|| {
-            let outcome = self.player.outcome();
-            if let Some(written) = encoded_record::written_by(&outcome) {
-                let start =
-                    end - outcome.len() + (written.as_ptr().addr() - outcome.as_ptr().addr());
-                return start..start + written.len();
-            }
-            self.player.record().inspect(|record| codec::encode_into(record, &mut ran.bytes));
-            end..ran.bytes.len()
-        });
-        ran
+    fn conclude(&mut self, added: usize, window: &mut Window) {
+        self.ran.added = added as u32;
+        let ran = replace(&mut self.ran, window.updates.spare_ran());
+        window.updates.push(Update::Ran(window.run, ran));
     }
 
-    #[inline]
-    pub fn retire(self, stage: &mut Stage) {
-        self.player.retire(stage);
-    }
-
-    pub fn stop(mut self, window: &mut Window) {
+    pub fn stop(&mut self, window: &mut Window) {
         // Its destructors run, and the handler that was played last must not answer for them.
         self.player.tick();
         self.player.stop(window);
@@ -235,6 +273,8 @@ impl RunCopy {
     }
 }
 
-fn is_timer(step: &Step) -> bool {
-    matches!(step.request.subject.purpose(), Some(Purpose::Timer(_)))
+/// An empty encoding stands for an entity that was never written.
+#[inline]
+fn decode_record(encoded: &[u8]) -> Option<Record> {
+    encoded_record::read(&mut Cursor(encoded)).map(RecordRef::to_record)
 }

@@ -10,7 +10,8 @@ use twinrun_proto::tape::Event;
 use twinrun_proto::worker::{Events, FromWorker};
 use twinrun_proto::{Moment, Now, Timestamp};
 
-use super::{ExecutorId, Output, RunId, Update};
+use super::updates::{Update, Updates};
+use super::{ExecutorId, Output, RunId};
 use crate::invocation::{Outside, TaskId};
 
 #[derive(Clone, Copy)]
@@ -72,7 +73,7 @@ impl Waits {
     }
 
     /// Removes a wait, and tells the engine's owner if it was the owner's to perform.
-    pub fn cancel(&mut self, task: TaskId, updates: &mut Vec<Update>) -> Option<(RunId, Wait)> {
+    pub fn cancel(&mut self, task: TaskId, updates: &mut Updates) -> Option<(RunId, Wait)> {
         let removed = self.remove(task)?;
         if let (_, Wait::Lookup { .. } | Wait::Thread { .. }) = removed {
             updates.push(Update::Output(Output::Cancel(task).into()));
@@ -92,11 +93,11 @@ pub(super) struct Window<'a> {
     pub step: u32,
     pub suspect: Suspect,
     pub waits: &'a mut Waits,
-    pub updates: &'a mut Vec<Update>,
+    pub updates: &'a mut Updates,
 }
 
 impl<'a> Window<'a> {
-    pub fn new(now: Now, run: RunId, waits: &'a mut Waits, updates: &'a mut Vec<Update>) -> Self {
+    pub fn new(now: Now, run: RunId, waits: &'a mut Waits, updates: &'a mut Updates) -> Self {
         Self { now, run, step: 0, suspect: Suspect::default(), waits, updates }
     }
 

@@ -49,14 +49,15 @@ impl Call {
 pub(super) struct Calls {
     count: Cell<u32>,
     digest: Cell<Seal>,
-    transcript: Option<RefCell<Vec<String>>>,
+    is_transcribed: Cell<bool>,
+    transcript: RefCell<Vec<String>>,
 }
 
 impl Calls {
     #[inline]
     pub fn new(transcribe: bool) -> Self {
-        let transcript = transcribe.then(RefCell::default);
-        Self { count: Cell::new(0), digest: Cell::default(), transcript }
+        let (count, digest, transcript) = Default::default();
+        Self { count, digest, is_transcribed: Cell::new(transcribe), transcript }
     }
 
     #[inline]
@@ -77,8 +78,8 @@ impl Calls {
     /// Adds a line to the transcript, if there is one.
     #[inline]
     pub fn note(&self, describe: impl FnOnce() -> String) {
-        if let Some(transcript) = &self.transcript {
-            transcribe(transcript, describe);
+        if self.is_transcribed() {
+            transcribe(&self.transcript, describe);
         }
     }
 
@@ -86,12 +87,19 @@ impl Calls {
         self.digest.get()
     }
 
+    #[inline]
     pub fn is_transcribed(&self) -> bool {
-        self.transcript.is_some()
+        self.is_transcribed.get()
+    }
+
+    /// The calls that destructors make after a handler has ended are no part of its outcome.
+    #[inline]
+    pub fn end_transcript(&self) {
+        self.is_transcribed.set(false);
     }
 
     pub fn take_transcript(&self) -> Vec<String> {
-        self.transcript.as_ref().map(RefCell::take).unwrap_or_default()
+        self.transcript.take()
     }
 
     #[inline]

@@ -11,8 +11,8 @@ mod reads;
 pub(crate) mod registry;
 mod rules;
 mod second_try;
+mod sends;
 mod shared;
-mod stage;
 mod tasks;
 mod turn;
 mod writes;
@@ -27,25 +27,26 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 pub(crate) use calls::{Call, line, text};
-pub(crate) use player::{Outside, Played, Player, Seals};
+pub(crate) use player::{Outside, Played, Player, Role, Seals};
 use rand_chacha::ChaCha12Rng;
 pub use reads::TaskId;
 pub(crate) use reads::{Question, ShowWire, finding_of};
 pub(crate) use registry::Invoker;
 use registry::Registry;
 pub(crate) use rules::Rules;
+pub(crate) use sends::HeldSend;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-pub(crate) use stage::{Role, Stage};
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::{FaultKind, Faults};
 use twinrun_proto::incident::Suspect;
 use twinrun_proto::limits::{BODY_BYTES, CALLS};
 use twinrun_proto::outcome::Ending;
-use twinrun_proto::request::Record;
+use twinrun_proto::request::{Origin, Record, Request};
 use twinrun_proto::tape::Tape;
 use twinrun_proto::worker::Step;
 use twinrun_proto::{Entity, Name, Seal, Timestamp, json};
+pub(crate) use writes::empty;
 
 use crate::error::fail;
 use crate::lossless::{self, Loss};
@@ -141,6 +142,15 @@ impl Invocation {
         }
     }
 
+    /// One that a player can load a step into.
+    fn idle(host: Rc<Host>) -> Self {
+        let origin = Origin::Query { nonce: Seal::default() };
+        let request = Request::new(Entity::decoded(""), origin, Name::default(), Bytes::new());
+        let step =
+            Step { request, tape: Tape::blank(Timestamp::default(), [0; 16]), resumed: false };
+        Self::new(host, Salt::default(), step, None, calls::Calls::new(false))
+    }
+
     /// The same invocation from its start, under other rules or on another tape.
     fn again(&self, rules: Rules, tape: Tape, calls: calls::Calls) -> Self {
         let (host, record) = (self.host.clone(), self.record.clone());
@@ -151,13 +161,13 @@ impl Invocation {
     /// Forgets all that its handler did, and keeps the buffers.
     fn clear(&mut self) {
         // Every field is named, so that a new one cannot carry anything into the next invocation.
-        // Those that are skipped here are set by `Stage::start`.
+        // Those that are skipped here are set by `Player::load`.
         let Self {
             host: _,
             salt: _,
-            step: _,
             clock: _,
             calls: _,
+            step,
             rules,
             record,
             generator,
@@ -169,6 +179,9 @@ impl Invocation {
             halted,
         } = self;
         tree.take();
+        // The body may hold on to a whole dispatch.
+        step.request.body = Bytes::new();
+        empty(&mut step.tape.events);
         (*record, *generator.get_mut(), *halted.get_mut()) = (None, None, None);
         *rules = Rules::Current;
         turn.clear();
@@ -260,10 +273,21 @@ impl Invocation {
         what: &str,
         value: &T,
     ) -> Bytes {
+        self.with_checked(what, value, Bytes::copy_from_slice)
+    }
+
+    /// The same, but it only lends the text.
+    #[inline]
+    pub fn with_checked<T: Serialize + DeserializeOwned + PartialEq, R>(
+        &self,
+        what: &str,
+        value: &T,
+        read: impl FnOnce(&[u8]) -> R,
+    ) -> R {
         self.with_scratch(|scratch| {
             let encoded = self.encode(what, value, BODY_BYTES, scratch);
             self.require_lossless(what, lossless::check_stored(value, encoded));
-            Bytes::copy_from_slice(encoded)
+            read(encoded)
         })
     }
 
@@ -277,7 +301,8 @@ impl Invocation {
         result
     }
 
-    pub fn name_of<H: 'static>(&self, invoker: Invoker) -> Name {
+    #[inline]
+    pub fn name_of<H: 'static>(&self, invoker: Invoker) -> &Name {
         self.require(self.host.registry.name_of::<H>(invoker))
     }
 

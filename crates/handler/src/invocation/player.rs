@@ -28,7 +28,8 @@ use super::callees::unwrap_hosted;
 use super::calls::{Calls, line};
 use super::reads::{OpenRead, Question, Reads, TaskId};
 use super::second_try::SecondTry;
-use super::{Ended, Invocation, Role, Rules, Stage};
+use super::shared::SharedData;
+use super::{Ended, Host, Invocation, Rules, empty};
 use crate::boundary::Forbidden;
 use crate::error::{fail, message, panicked, refuse};
 
@@ -47,6 +48,18 @@ pub(crate) trait Outside {
     fn cancel(&mut self, task: TaskId);
     /// The lead has recorded the event with this index on the tape.
     fn stream(&mut self, index: u32, event: &Event);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// Performs the reads that are not on the tape, and records them.
+    Lead,
+    /// Waits for the lead's events.
+    Follower,
+    /// Runs the handler on one worker, up to the point where it first asks for its state.
+    Prelude,
+    /// Has only the tape, and keeps a transcript.
+    Replay,
 }
 
 /// What hashing a request has shown. Whoever has its encoding need not encode it again for this.
@@ -94,14 +107,11 @@ struct HostedOn {
     record: Option<Record>,
 }
 
-/// What a handler that has ended leaves behind, besides its [outcome](Player::outcome).
+/// How a handler has ended. The rest is in its [outcome](Player::outcome).
 pub(crate) struct Played {
     pub is_suspended: bool,
     /// It has to run again, after its prelude or with the entities that it calls.
     pub is_postponed: bool,
-    /// The events that it took which were not in its dispatch.
-    pub added: Vec<Event>,
-    pub transcript: Vec<String>,
 }
 
 /// Whether play can go on after a standstill.
@@ -112,51 +122,15 @@ enum AfterStandstill {
 }
 
 impl Player {
-    #[inline]
-    pub fn new(
-        stage: &mut Stage,
-        role: Role,
-        salt: Salt,
-        (step, seals): (Step, Seals),
-        record: Option<Record>,
-    ) -> Self {
-        if matches!(step.request.subject.purpose(), Some(Purpose::Hosted)) && seals.is_intact {
-            return Self::hosting(stage, role, salt, (step, seals), record);
-        }
-        Self::of(stage.start(role, salt, step, record), role, seals)
-    }
-
-    #[cold]
-    fn hosting(
-        stage: &mut Stage,
-        role: Role,
-        salt: Salt,
-        (mut step, mut seals): (Step, Seals),
-        record: Option<Record>,
-    ) -> Self {
-        let hosted = Box::new(HostedOn { record });
-        let (tree, record) = unwrap_hosted(&mut step, hosted.record.clone()).unzip();
-        seals.is_intact = tree.is_some();
-        let invocation = stage.start(role, salt, step, record.flatten());
-        // A prelude is given no state, so it lacks none.
-        if let Some(tree) = tree.filter(|_| role != Role::Prelude) {
-            invocation.tree.get_or_init(|| Rc::new(tree.into()));
-        }
-        let mut player = Self::of(invocation, role, seals);
-        player.hosted = Some(hosted);
-        player
-    }
-
-    #[inline]
-    fn of(invocation: Rc<Invocation>, role: Role, seals: Seals) -> Self {
+    pub fn idle(host: Rc<Host>) -> Self {
         Self {
-            invocation,
-            seals,
+            invocation: Rc::new(Invocation::idle(host)),
+            seals: Seals { is_intact: false, subject: Seal::default() },
             hosted: None,
-            role,
+            role: Role::Lead,
             handler: None,
             added: Vec::new(),
-            closed: role == Role::Replay,
+            closed: false,
             winding_down: false,
             taken: 0,
             taken_bytes: 0,
@@ -167,12 +141,102 @@ impl Player {
         }
     }
 
-    /// Gives the invocation of a handler that has ended back to the stage.
+    /// Makes it idle again, once its handler has ended or been stopped. The next one then starts in
+    /// allocations that are still in the cache.
+    pub fn clear(&mut self) {
+        // Every field is named, so that a new one cannot carry anything into the next invocation.
+        // Those that are skipped here are set by `load`.
+        let Self {
+            seals: _,
+            role: _,
+            closed: _,
+            invocation,
+            hosted,
+            handler,
+            added,
+            winding_down,
+            taken,
+            taken_bytes,
+            finished,
+            second_try,
+            has_news,
+            has_given_up,
+        } = self;
+        assert!(handler.is_none(), "a handler is stopped before it is forgotten");
+        (*hosted, *second_try, *taken, *taken_bytes) = (None, None, 0, 0);
+        (*winding_down, *has_news, *has_given_up) = (false, false, false);
+        empty(added);
+        if !finished.is_empty() {
+            *finished = VecDeque::new();
+        }
+        match Rc::get_mut(invocation) {
+            Some(invocation) => invocation.clear(),
+            // The handler has hidden its context somewhere.
+            None => *invocation = Rc::new(Invocation::idle(invocation.host.clone())),
+        }
+    }
+
+    /// Gives an idle player the step and the state that `fill` writes in place, unless that fails.
     #[inline]
-    pub fn retire(self, stage: &mut Stage) {
-        let invocation = self.invocation.clone();
-        drop(self);
-        stage.retire(invocation);
+    pub fn load(
+        &mut self,
+        role: Role,
+        salt: Salt,
+        fill: impl FnOnce(&mut Step, &mut Option<Record>) -> Option<Seals>,
+    ) -> Option<()> {
+        let invocation = Rc::get_mut(&mut self.invocation).expect("nothing refers to an idle one");
+        self.seals = fill(&mut invocation.step, &mut invocation.record)?;
+        (self.role, self.closed) = (role, role == Role::Replay);
+        (invocation.salt, invocation.calls) = (salt, Calls::new(role == Role::Replay));
+        *invocation.clock.get_mut() = invocation.step.tape.began;
+        if invocation.step.request.subject.purpose() == Some(Purpose::Hosted)
+            && self.seals.is_intact
+        {
+            self.unwrap_hosted();
+        }
+        Some(())
+    }
+
+    #[cold]
+    fn unwrap_hosted(&mut self) {
+        let invocation = Rc::get_mut(&mut self.invocation).expect("its handler has not started");
+        let hosted = Box::new(HostedOn { record: invocation.record.take() });
+        let (tree, record) = unwrap_hosted(&mut invocation.step, hosted.record.clone()).unzip();
+        (self.hosted, self.seals.is_intact) = (Some(hosted), tree.is_some());
+        invocation.record = record.flatten();
+        // A prelude is given no state, so it lacks none.
+        if let Some(tree) = tree.filter(|_| self.role != Role::Prelude) {
+            invocation.tree.get_or_init(|| Rc::new(tree.into()));
+        }
+    }
+
+    #[inline]
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
+    #[inline]
+    pub fn salt(&self) -> Salt {
+        self.invocation.salt
+    }
+
+    /// The events that it has taken which were not in its dispatch.
+    #[inline]
+    pub fn added(&self) -> &[Event] {
+        &self.added
+    }
+
+    #[inline]
+    pub fn shared_data(&self) -> &SharedData {
+        &self.invocation.host.shared
+    }
+
+    pub fn take_added(&mut self) -> Vec<Event> {
+        take(&mut self.added)
+    }
+
+    pub fn take_transcript(&mut self) -> Vec<String> {
+        self.invocation.calls.take_transcript()
     }
 
     /// The encoded [`Outcome`], once the handler has ended.
@@ -276,7 +340,7 @@ impl Player {
         }
         let ended = self.invocation.join_calls(ended);
         self.encode_outcome(&ended);
-        let transcript = self.invocation.calls.take_transcript();
+        self.invocation.calls.end_transcript();
         self.stop(outside);
         let ending = ended.err();
         let is_suspended = matches!(ending.as_deref(), Some(Ending::Suspend { .. }));
@@ -284,7 +348,7 @@ impl Player {
             ending.as_deref(),
             Some(Ending::NeedsPrelude | Ending::Borrow(_) | Ending::AwaitsShared { .. })
         );
-        Some(Played { is_suspended, is_postponed, added: take(&mut self.added), transcript })
+        Some(Played { is_suspended, is_postponed })
     }
 
     /// Whether a resumed handler has given up on nothing but its stored tape and its state. Neither can

@@ -121,9 +121,9 @@ impl Registry {
     }
 
     /// The name under which the function `H` is registered for `invoker`.
-    pub fn name_of<H: 'static>(&self, invoker: Invoker) -> Result<Name, String> {
+    pub fn name_of<H: 'static>(&self, invoker: Invoker) -> Result<&Name, String> {
         const { assert!(size_of::<H>() == 0, "name a handler by its function, not by a pointer") };
-        self.names.get(&(TypeId::of::<H>(), invoker)).cloned().ok_or_else(|| {
+        self.names.get(&(TypeId::of::<H>(), invoker)).ok_or_else(|| {
             let method = match invoker {
                 Invoker::Send => "internal",
                 Invoker::Bounce => "bounce",

@@ -3,8 +3,9 @@
 use serde::Serialize;
 use twinrun_proto::effect::{Effect, Findings};
 use twinrun_proto::fault::FaultKind;
+use twinrun_proto::held_sends::HeldSends;
 use twinrun_proto::limits::{EVENT_BYTES, OUTCOME_BYTES, SENDS};
-use twinrun_proto::outcome::{CommitRef, Outgoing};
+use twinrun_proto::outcome::CommitRef;
 use twinrun_proto::request::RecordRef;
 
 use super::{Invocation, text};
@@ -16,14 +17,14 @@ const KEPT_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Writes {
-    pub sends: Vec<Outgoing>,
+    pub(super) sends: HeldSends,
     pub effects: Vec<Effect>,
     pub findings: Findings,
     /// Whether an inline effect has been answered.
     pub after_effect: bool,
     /// Whether one of those was not refused.
     pub may_have_paid: bool,
-    pub cancels_timer: bool,
+    pub(super) cancels_timer: bool,
     pub(super) shared: super::shared::Use,
     /// A JSON array that lacks its closing bracket, or nothing.
     events: Vec<u8>,
@@ -35,8 +36,9 @@ pub(crate) struct Writes {
     pub(super) outcome: Vec<u8>,
 }
 
+/// Clears a buffer for its next use.
 #[inline]
-fn empty<T>(buffer: &mut Vec<T>) {
+pub(crate) fn empty<T>(buffer: &mut Vec<T>) {
     buffer.clear();
     if buffer.capacity() * size_of::<T>() > KEPT_BYTES {
         *buffer = Vec::new();
@@ -64,7 +66,7 @@ impl Writes {
         let Findings { unknown, refused, settled } = findings;
         (*after_effect, *may_have_paid, *cancels_timer) = (false, false, false);
         (*ordinals, *held, *held_bytes) = (0, 0, 0);
-        empty(sends);
+        sends.clear(KEPT_BYTES);
         shared.clear();
         empty(effects);
         empty(unknown);

@@ -209,8 +209,9 @@ mod tests {
     fn commit(EntityState { entity, record }: EntityState) -> Part {
         let version = record.unwrap().version;
         let record = RecordRef::new(&entity, version, 1, Timestamp(5), b"{}");
-        let (handler, events, result, sends, effects) = Default::default();
-        let (findings, mut outcome) = (&Default::default(), Vec::new());
+        let (handler, events, result, effects) = Default::default();
+        let (sends, findings) = (&Default::default(), &Default::default());
+        let mut outcome = Vec::new();
         CommitRef { record, handler, events, result, sends, effects, findings }
             .encode_into(&mut outcome);
         let request = Part::request(InvocationId([0; 16]), 0, (entity, "credit"), Bytes::new());

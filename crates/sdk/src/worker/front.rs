@@ -8,7 +8,7 @@ use std::thread::Thread;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use twinrun_handler::engine::{Command, ExecutorId, Frontend, LinkId, Output, Update};
+use twinrun_handler::engine::{Command, Executor, ExecutorId, Frontend, LinkId, Output};
 use twinrun_net::{Batcher, Due, Sender};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 use twinrun_proto::{Moment, Now};
@@ -85,8 +85,8 @@ impl Front {
         }
     }
 
-    pub fn update(&mut self, now: Moment, from: ExecutorId, updates: impl Iterator<Item = Update>) {
-        updates.for_each(|update| self.frontend.update(from, update));
+    pub fn collect(&mut self, now: Moment, executor: &mut Executor, busy: Duration) {
+        self.frontend.collect(executor, busy);
         self.obey(now);
     }
 
@@ -105,7 +105,7 @@ impl Front {
                 self.frontend.give_up_on(executor, by, since);
             }
             if let Some(run) = by.filter(|_| is_hung) {
-                self.frontend.update(executor, Update::Ended(run));
+                self.frontend.drop_run(run);
             }
         }
     }

@@ -27,6 +27,7 @@ mod last_resort;
 mod pool;
 mod process;
 mod program;
+mod run_clock;
 mod runner;
 mod sample;
 mod services_file;

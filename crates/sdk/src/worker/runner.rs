@@ -138,7 +138,7 @@ impl Runner {
         let (mut tasks, mut next_inspection, mut busy_at) = (Vec::new(), Moment(0), Moment(0));
         let mut timer = pin!(sleep(TICK));
         loop {
-            let now = self.shared.now().moment;
+            let now = self.shared.moment();
             let (calls, tick) = {
                 let front = &mut self.shared.front.lock();
                 for (task, notice) in self.notices.borrow_mut().drain(..) {

@@ -5,6 +5,7 @@
 //! links, and only in the way that the runtime does. If a handler keeps it from them, the
 //! [`runner`](super::runner) reads and writes in its place.
 
+use std::rc::Rc;
 use std::thread::{Thread, park_timeout};
 use std::time::{Duration, Instant};
 
@@ -13,12 +14,13 @@ use tokio::sync::Notify;
 use twinrun_handler::App;
 use twinrun_handler::engine::{Executor, ExecutorId, Frontend, Identity, Notice, Work};
 use twinrun_net::{Decoder, Due, Flow, Node, Poller, Sender};
-use twinrun_proto::Now;
 use twinrun_proto::worker::FromWorker;
+use twinrun_proto::{Moment, Now};
 
 use super::cost::CostMeter;
 use super::effects::Effects;
 use super::front::{Calls, Front, runs_turns};
+use super::run_clock::RunClock;
 use super::watchdog::{Pulse, Watchdog};
 use crate::Allocator;
 use crate::service::Services;
@@ -72,15 +74,20 @@ impl Shared {
         self.setting.node.clock().now()
     }
 
+    pub fn moment(&self) -> Moment {
+        self.setting.node.clock().moment()
+    }
+
     pub fn serve(&self, id: ExecutorId, pulse: &Pulse) {
         let Setting { app, identity, node, .. } = &self.setting;
         let mut executor = Executor::new(id, app.clone(), *identity, node.faults().clone());
-        let own_node = node.clone();
-        executor.set_clock(move || own_node.clock().now());
+        let clock = Rc::new(RunClock::new(node.clock().clone()));
+        let executors_clock = clock.clone();
+        executor.set_clock(move || executors_clock.now());
         let progress = executor.progress();
         pulse.follow(progress.clone());
         let (front, mut meter) = (&mut self.front.lock(), CostMeter::default());
-        let mut now = self.now();
+        let mut now = clock.now();
         // `None` until the first run after the thread has used the sockets.
         let mut running_since = None;
         loop {
@@ -91,7 +98,7 @@ impl Shared {
                     Some((work, is_last)) => (Some(work.id), Job::Start(work), is_last),
                     None => {
                         self.sleep(front, id, executor.next_wake() - now.moment);
-                        (now, running_since) = (self.now(), None);
+                        (now, running_since) = (clock.now(), None);
                         continue;
                     }
                 },
@@ -109,19 +116,19 @@ impl Shared {
                     Job::Start(work) => executor.start(began, work),
                     Job::Handle(notice) => executor.handle(began, notice),
                 });
-                now = self.now();
+                now = clock.now();
                 meter.count_run(now.moment - began.moment, (progress.steps() - steps_before) as u32)
             });
             front.time_in_handlers += now.moment - began.moment;
             front.pool(id).note_returned(id, now.moment, spent);
-            front.update(now.moment, id, executor.take_updates(now.moment - began.moment));
+            front.collect(now.moment, &mut executor, now.moment - began.moment);
             let running_for = now.moment - *running_since.get_or_insert(began.moment);
             if is_costly || ends_batch && running_for >= EXCHANGE_EVERY {
                 if runs_turns(id) && front.is_deaf(now.moment, EXCHANGE_EVERY) {
                     self.read(front, Duration::ZERO);
                 }
                 self.flush(front);
-                (now, running_since) = (self.now(), None);
+                (now, running_since) = (clock.now(), None);
             }
         }
     }
@@ -139,11 +146,11 @@ impl Shared {
                 Ok(Flow::Continue)
             });
         });
-        front.read_at = self.now().moment;
+        front.read_at = self.moment();
     }
 
     pub fn flush(&self, front: &mut Locked) {
-        let calls = front.flush(self.now().moment);
+        let calls = front.flush(self.moment());
         MutexGuard::unlocked(front, || self.make(calls));
     }
 
