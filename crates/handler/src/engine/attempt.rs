@@ -113,8 +113,10 @@ impl Attempt {
         let sent = if self.is_brief { &[] } else { &ran.bytes[..ran.outcome_bytes] };
         if heads.is_empty() {
             heads.reserve(1 + self.queued);
-            attestations.reserve(ran.attestations.len() + self.queued);
-            outcomes.reserve(Ran::room_for(sent.len(), self.queued));
+            attestations.reserve(ran.attestations.len() + 2 * self.queued);
+            if !self.is_brief {
+                outcomes.reserve(Ran::room_for_outcomes(sent.len(), self.queued));
+            }
         }
         heads.push(ran.head(index));
         attestations.extend(ran.attestations.iter());

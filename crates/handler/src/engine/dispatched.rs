@@ -10,17 +10,28 @@ use serde::de::DeserializeOwned;
 use twinrun_proto::cursor::{Cursor, as_text};
 use twinrun_proto::limits::STAMP_LIFE;
 use twinrun_proto::request::{Origin, Purpose, Record, RecordRef, Request, Subject};
+use twinrun_proto::shared::SharedTable;
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::worker::{Dispatch, Runs, Step};
 use twinrun_proto::{Entity, Moment, Now, Seal, ShardId, codec, encoded_record};
 
-use crate::invocation::Seals;
+use super::LinkId;
+use crate::invocation::{Role, Seals};
+
+/// A dispatch, as it came to this worker.
+pub(super) struct Received {
+    pub dispatch: Arc<Dispatch>,
+    pub link: LinkId,
+    pub role: Role,
+    pub shared: SharedTable,
+    pub arrived: Moment,
+}
 
 pub(super) struct DispatchedRun {
-    pub dispatch: Arc<Dispatch>,
-    /// Where it starts among the dispatch's runs.
+    pub of: Arc<Received>,
+    pub index: u32,
+    /// Where it starts in the encoding of the runs.
     pub start: u32,
-    pub arrived: Moment,
 }
 
 /// Where each run starts in the encoding, or `None` if that is malformed.
@@ -44,8 +55,7 @@ pub(super) fn entity(runs: &Runs, start: u32) -> Option<Entity> {
 
 /// The steps of one run that have not started.
 pub(super) struct DispatchedSteps {
-    dispatch: Arc<Dispatch>,
-    arrived: Moment,
+    of: Arc<Received>,
     run: u32,
     next: u32,
     count: u32,
@@ -57,11 +67,10 @@ impl DispatchedSteps {
     /// Also sets `record` to the state that the run was dispatched with.
     #[inline]
     pub fn new(
-        DispatchedRun { dispatch, start, arrived }: DispatchedRun,
-        run: u32,
+        DispatchedRun { of, index, start }: DispatchedRun,
         record: &mut Option<Record>,
     ) -> Option<Self> {
-        let encoded = &dispatch.runs.encoded;
+        let encoded = &of.dispatch.runs.encoded;
         let mut rest = Cursor(&encoded[start as usize..]);
         let (stored, count) = read_head(&mut rest)?;
         *record = stored.map(|RecordRef { version, schema, at, value, seal }| Record {
@@ -72,13 +81,13 @@ impl DispatchedSteps {
             seal,
         });
         let start = encoded.len() - rest.0.len();
-        Some(Self { dispatch, arrived, run, next: 0, count, start })
+        Some(Self { of, run: index, next: 0, count, start })
     }
 
     /// Whether the dispatch's clock reading is still fit to give a handler.
     #[inline]
     pub fn is_fresh(&self, now: Now) -> bool {
-        now.moment - self.arrived <= STAMP_LIFE && self.dispatch.stamp.clock.is_near(now.wall)
+        now.moment - self.of.arrived <= STAMP_LIFE && self.of.dispatch.stamp.clock.is_near(now.wall)
     }
 
     #[inline]
@@ -87,7 +96,7 @@ impl DispatchedSteps {
     }
 
     pub fn is_timer_next(&self) -> bool {
-        let next = StepRef::read(&mut Cursor(&self.dispatch.runs.encoded[self.start..]));
+        let next = StepRef::read(&mut Cursor(&self.of.dispatch.runs.encoded[self.start..]));
         next.is_some_and(|it| {
             matches!(it.origin, OriginRef::Send { purpose: Purpose::Timer(_), .. })
         })
@@ -98,7 +107,7 @@ impl DispatchedSteps {
         if self.is_empty() {
             return None;
         }
-        let Dispatch { stamp, runs: Runs { encoded, .. }, .. } = &*self.dispatch;
+        let Dispatch { stamp, runs: Runs { encoded, .. }, .. } = &*self.of.dispatch;
         let mut rest = Cursor(&encoded[self.start..]);
         let next = StepRef::read(&mut rest)?;
         next.decode_into(&mut step.request, encoded)?;
@@ -297,8 +306,10 @@ mod tests {
         for ((index, run), start) in (0..).zip(runs()).zip(starts) {
             let first = run.steps.first().map(|step| step.request.subject.entity.clone());
             assert_eq!(entity(&dispatch.runs, start), first);
-            let place = DispatchedRun { dispatch: dispatch.clone(), start, arrived: Moment(0) };
-            let mut steps = DispatchedSteps::new(place, index, &mut record).unwrap();
+            let (link, role, (shared, arrived)) = (LinkId(0), Role::Lead, Default::default());
+            let of = Arc::new(Received { dispatch: dispatch.clone(), link, role, shared, arrived });
+            let mut steps =
+                DispatchedSteps::new(DispatchedRun { of, index, start }, &mut record).unwrap();
             assert_eq!(record, run.record);
             for (at, spec) in (0..).zip(run.steps) {
                 assert_eq!(steps.take_into(&mut step), Some(Seals::of(&spec.request)));

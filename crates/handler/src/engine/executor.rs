@@ -57,7 +57,7 @@ impl Executor {
     }
 
     pub fn start(&mut self, now: Now, work: Work) {
-        let run = work.id;
+        let run = work.id();
         let mut copy = self.spares.pop().unwrap_or_else(|| RunCopy::idle(self.host.clone()).into());
         if copy.load(now, work).is_none() {
             self.updates.push(Update::Ended(run));

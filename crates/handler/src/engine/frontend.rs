@@ -9,6 +9,7 @@ use twinrun_proto::fence::{Fence, Fences};
 use twinrun_proto::incident::{Harm, Incident, Suspect};
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::outcome::AttemptId;
+use twinrun_proto::shared::SharedTable;
 use twinrun_proto::time::ClockReading;
 use twinrun_proto::worker::{
     Dispatch, Events, FromWorker, Pong, Predecessor, Preludes, Replay, ToWorker,
@@ -16,11 +17,11 @@ use twinrun_proto::worker::{
 use twinrun_proto::{Entity, Moment, Now, Seal, Sealed};
 
 use super::attempt::{Attempt, RunState};
-use super::dispatched::{self, DispatchedRun};
+use super::dispatched::{self, DispatchedRun, Received};
 use super::recent::{Finished, Recent};
 use super::shared::KeptTables;
 use super::updates::{Ran, Update};
-use super::work::Input;
+use super::work::{Input, Single};
 use super::{Batch, Command, Executor, ExecutorId, Identity, LinkId, Notice, Output, RunId, Work};
 use crate::invocation::Role;
 
@@ -128,13 +129,9 @@ impl Frontend {
                 self.maybe_stall(steps.iter().map(|step| step.request.subject.entity.clone()));
                 if self.begin(now, (link, attempt), Role::Prelude, false, steps.len()) {
                     let work = |(index, step)| {
-                        Work::single(
-                            RunId { link, attempt, index },
-                            Role::Prelude,
-                            salt,
-                            None,
-                            step,
-                        )
+                        let id = RunId { link, attempt, index };
+                        let (role, shared) = (Role::Prelude, SharedTable::default());
+                        Single { id, role, salt, shared, record: None, step }.into()
                     };
                     self.queue((0..).zip(steps).map(work).collect());
                 }
@@ -147,8 +144,9 @@ impl Frontend {
                 self.maybe_stall([step.request.subject.entity.clone()].into_iter());
                 if self.begin(now, (link, attempt), Role::Replay, false, 1) {
                     let id = RunId { link, attempt, index: 0 };
-                    let work = Work::single(id, Role::Replay, salt, record, step);
-                    self.queue(vec![Work { shared, ..work }]);
+                    self.queue(vec![
+                        Single { id, role: Role::Replay, salt, shared, record, step }.into(),
+                    ]);
                 }
             }
             ToWorker::RollCall(attempt) => self.answer_roll_call((link, attempt)),
@@ -303,11 +301,17 @@ impl Frontend {
         if !self.begin(now, (link, attempt), role, is_brief, starts.len()) {
             return;
         }
+        let of = Arc::new(Received {
+            dispatch: dispatch.clone(),
+            link,
+            role,
+            shared,
+            arrived: now.moment,
+        });
         let mut ready = Vec::with_capacity(starts.len());
         for (index, start) in (0..).zip(starts) {
-            let run = DispatchedRun { dispatch: dispatch.clone(), start, arrived: now.moment };
-            let input = Input::Dispatched { run, inherited: None };
-            let work = Work { id: RunId { link, attempt, index }, role, input, shared: shared.clone() };
+            let run = DispatchedRun { of: of.clone(), index, start };
+            let work = Work(Input::Dispatched { run, inherited: None });
             match predecessors.get(index as usize) {
                 None => ready.push(work),
                 Some(&Predecessor { attempt, run: index }) => {
@@ -323,14 +327,14 @@ impl Frontend {
         let attempt = self.attempts.get(&(predecessor.link, predecessor.attempt));
         if attempt.is_some_and(|attempt| attempt.is_open_run(predecessor.index)) {
             let displaced = self.successors.insert(predecessor, work)?;
-            self.drop_run(displaced.id);
+            self.drop_run(displaced.id());
             return None;
         }
         if let Some(left) = self.finished(predecessor).find_map(|it| it.left_by(predecessor.index))
         {
             return Some(work.inheriting(left));
         }
-        self.drop_run(work.id);
+        self.drop_run(work.id());
         None
     }
 
@@ -345,7 +349,7 @@ impl Frontend {
         let mut next = Some(run);
         while let Some(run) = next {
             self.amend(run, |attempt| attempt.note_ended(run.index));
-            next = self.successors.remove(&run).map(|successor| successor.id);
+            next = self.successors.remove(&run).map(|successor| successor.id());
         }
     }
 
@@ -443,7 +447,7 @@ impl Frontend {
         let Some(mut cancelled) = self.attempts.remove(&key) else { return };
         self.recent.insert(key, std::mem::take(&mut cancelled.finished));
         self.commands.extend(cancelled.has_queued().then_some(Command::Withdraw(link, attempt)));
-        self.successors.retain(|_, work| (work.id.link, work.id.attempt) != key);
+        self.successors.retain(|_, work| (work.id().link, work.id().attempt) != key);
         for (index, state) in cancelled.open_runs() {
             let run = RunId { link, attempt, index };
             self.drop_run(run);

@@ -3,15 +3,16 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use twinrun_proto::Seal;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::worker::{ReportHead, RunReports};
+use twinrun_proto::{Seal, prefetch_at};
 
 use super::LinkId;
 use super::updates::Ran;
 
 /// At a busy worker's pace this is a few hundred milliseconds of runs, and many round trips.
 const KEPT_BYTES: usize = 8 << 20;
+const NEXT_RUN_BYTES: usize = 192;
 
 type Key = (LinkId, AttemptId);
 
@@ -77,7 +78,9 @@ impl Finished {
         };
         if self.runs.is_empty() {
             self.runs.reserve_exact(1 + open);
-            self.bytes.reserve_exact(Ran::room_for(size_of_val(attestations) + kept.len(), open));
+            let room = Ran::room_for_outcomes(size_of_val(attestations) + kept.len(), open);
+            // A state is about a third of an outcome.
+            self.bytes.reserve_exact(if is_disclosed { room / 3 } else { room });
         }
         let start = self.bytes.len() as u32;
         attestations.iter().for_each(|seal| self.bytes.extend(seal.0.to_le_bytes()));
@@ -85,6 +88,9 @@ impl Finished {
         self.bytes.extend_from_slice(kept);
         let outcome_bytes = if is_disclosed { 0 } else { ran.outcome_bytes as u32 };
         self.runs.push(Extent { head, start, outcome_bytes, left });
+        // This memory was last used megabytes ago, and the next run leaves time to fetch it.
+        prefetch_at(self.bytes.as_ptr_range().end, NEXT_RUN_BYTES);
+        prefetch_at(self.runs.as_ptr_range().end.cast(), size_of::<Extent>());
     }
 
     /// See [`Ran::left`].

@@ -86,21 +86,21 @@ impl RunCopy {
     /// A run that has only waited for a thread starts on the reading that was checked when it arrived.
     /// If each copy could drop it, an overloaded pool would waste the other copies for ever.
     #[inline]
-    pub fn load(&mut self, now: Now, Work { id, role, input, shared }: Work) -> Option<()> {
-        (self.shared, self.deadline) = (shared, now.moment + ATTEMPT_TIME);
+    pub fn load(&mut self, now: Now, Work(input): Work) -> Option<()> {
+        self.deadline = now.moment + ATTEMPT_TIME;
         match input {
             Input::Dispatched { run, inherited } => {
-                self.player.load(role, run.dispatch.stamp.salt, |step, record| {
-                    let steps =
-                        self.later_steps.insert(DispatchedSteps::new(run, id.index, record)?);
+                self.shared = run.of.shared.clone();
+                self.player.load(run.of.role, run.of.dispatch.stamp.salt, |step, record| {
+                    let steps = self.later_steps.insert(DispatchedSteps::new(run, record)?);
                     if let Some(left) = inherited {
                         steps.is_fresh(now).then(|| *record = decode_record(&left))?;
                     }
                     steps.take_into(step)
                 })
             }
-            Input::Single(single) => self.player.load(role, single.salt, |step, record| {
-                (*step, *record) = (single.step, single.record);
+            Input::Single(single) => self.player.load(single.role, single.salt, |step, record| {
+                (self.shared, *step, *record) = (single.shared, single.step, single.record);
                 Some(Seals::of(&step.request))
             }),
         }

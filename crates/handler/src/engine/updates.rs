@@ -59,10 +59,10 @@ impl Ran {
         self.busy_us = self.busy_us.saturating_add(busy.as_micros().try_into().unwrap_or(u32::MAX));
     }
 
-    /// Room for one run's bytes, and for so many `more` of the usual size.
-    pub fn room_for(first: usize, more: usize) -> usize {
-        const USUAL_MAX: usize = 256;
-        first + more * (first + first / 2).min(USUAL_MAX)
+    /// Room for the outcomes of one run, and of so many `more` of the usual size.
+    pub fn room_for_outcomes(first: usize, more: usize) -> usize {
+        const USUAL_BYTES: usize = 224;
+        first + more * USUAL_BYTES
     }
 }
 

@@ -42,22 +42,18 @@ pub enum Notice {
 /// Runs of one attempt that have not started. It is never empty when it is queued.
 pub struct Batch {
     attempt: (LinkId, AttemptId),
-    role: Role,
+    is_preludes: bool,
     runs: vec::IntoIter<Work>,
 }
 
-/// One run, ready to start.
-pub struct Work {
-    pub id: RunId,
-    pub(super) role: Role,
-    pub(super) input: Input,
-    pub(super) shared: SharedTable,
-}
+/// One run, ready to start. It is small, as it is moved several times on its way to a thread.
+pub struct Work(pub(super) Input);
 
 pub(super) enum Input {
     Dispatched {
         run: DispatchedRun,
-        /// What its predecessor [left](super::updates::Ran::left), in place of the state that it was dispatched with.
+        /// What its predecessor [left](super::updates::Ran::left), in place of the state that it
+        /// was dispatched with.
         inherited: Option<Box<[u8]>>,
     },
     Single(Box<Single>),
@@ -65,25 +61,34 @@ pub(super) enum Input {
 
 /// A prelude or a replay.
 pub(super) struct Single {
+    pub id: RunId,
+    pub role: Role,
     pub salt: Salt,
+    pub shared: SharedTable,
     pub record: Option<Record>,
     pub step: Step,
 }
 
+impl From<Single> for Work {
+    #[inline]
+    fn from(single: Single) -> Self {
+        Self(Input::Single(Box::new(single)))
+    }
+}
+
 impl Work {
-    pub(super) fn single(
-        id: RunId,
-        role: Role,
-        salt: Salt,
-        record: Option<Record>,
-        step: Step,
-    ) -> Self {
-        let input = Input::Single(Box::new(Single { salt, record, step }));
-        Self { id, role, input, shared: SharedTable::default() }
+    #[inline]
+    pub fn id(&self) -> RunId {
+        match &self.0 {
+            Input::Dispatched { run: DispatchedRun { of, index, .. }, .. } => {
+                RunId { link: of.link, attempt: of.dispatch.attempt, index: *index }
+            }
+            Input::Single(single) => single.id,
+        }
     }
 
     pub(super) fn inheriting(mut self, left: &[u8]) -> Self {
-        if let Input::Dispatched { inherited, .. } = &mut self.input {
+        if let Input::Dispatched { inherited, .. } = &mut self.0 {
             *inherited = Some(left.into());
         }
         self
@@ -92,8 +97,10 @@ impl Work {
 
 impl Batch {
     pub(super) fn new(runs: Vec<Work>) -> Option<Self> {
-        let Work { id, role, .. } = *runs.first()?;
-        Some(Self { attempt: (id.link, id.attempt), role, runs: runs.into_iter() })
+        let first = runs.first()?;
+        let RunId { link, attempt, .. } = first.id();
+        let is_preludes = matches!(&first.0, Input::Single(it) if it.role == Role::Prelude);
+        Some(Self { attempt: (link, attempt), is_preludes, runs: runs.into_iter() })
     }
 
     pub fn attempt(&self) -> (LinkId, AttemptId) {
@@ -101,17 +108,19 @@ impl Batch {
     }
 
     pub fn is_preludes(&self) -> bool {
-        self.role == Role::Prelude
+        self.is_preludes
     }
 }
 
 impl Iterator for Batch {
     type Item = Work;
 
+    #[inline]
     fn next(&mut self) -> Option<Work> {
         self.runs.next()
     }
 
+    #[inline]
     fn size_hint(&self) -> (usize, Option<usize>) {
         self.runs.size_hint()
     }

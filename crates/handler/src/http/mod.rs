@@ -104,13 +104,22 @@ impl HttpRequest {
     }
 }
 
+static IS_PLAIN: [bool; 256] = {
+    let (mut table, mut byte) = ([false; 256], 0_u8);
+    while byte.is_ascii() {
+        table[byte as usize] = byte.is_ascii_alphanumeric() || byte == b'-';
+        byte += 1;
+    }
+    table
+};
+
 /// Appends to a query.
 struct Escaped<'a>(&'a mut String);
 
 impl Escaped<'_> {
     fn push(&mut self, text: &str) {
         // Most text needs no escape, which this finds out far sooner than the library does.
-        if text.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-') {
+        if text.bytes().all(|byte| IS_PLAIN[usize::from(byte)]) {
             return self.0.push_str(text);
         }
         self.0.extend(form_urlencoded::byte_serialize(text.as_bytes()));
@@ -207,8 +216,11 @@ impl Wire for HttpResponse {
 
     /// Fails if the body does not match its `Content-Digest`.
     fn from_bytes(bytes: &Bytes) -> Result<Self, BadWire> {
-        let answer = packed::decode(bytes).map_err(BadWire::new)?;
-        check_digests(&answer.headers, &answer.body).map(|()| answer)
+        let (answer, is_matched) = packed::decode_matching(bytes).map_err(BadWire::new)?;
+        if !is_matched {
+            check_digests(&answer.headers, &answer.body)?;
+        }
+        Ok(answer)
     }
 
     fn describe(bytes: &Bytes) -> String {

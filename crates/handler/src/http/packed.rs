@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
+use twinrun_proto::Name;
 use twinrun_proto::codec::{self, Malformed};
 use twinrun_proto::digest::{CONTENT_DIGEST, Sha256Field};
 use twinrun_proto::effect::HTTP_ANSWER_MARK as MARK;
@@ -53,20 +54,28 @@ pub(super) fn encode(HttpResponse { status, headers, body }: &HttpResponse) -> B
 }
 
 pub(super) fn decode(bytes: &Bytes) -> Result<HttpResponse, Malformed> {
+    decode_matching(bytes).map(|(answer, _)| answer)
+}
+
+/// Also says whether its body is known to match every digest. That is seen here only for those in
+/// their short form, which need not be written out to be compared.
+pub(super) fn decode_matching(bytes: &Bytes) -> Result<(HttpResponse, bool), Malformed> {
     let Some(packed) = bytes.strip_prefix(&<[u8; 2]>::from(MARK)) else {
-        return codec::decode(bytes);
+        return codec::decode(bytes).map(|answer| (answer, false));
     };
     let Packed { status, headers, body } = codec::decode(packed)?;
+    let is_matched = headers.iter().all(|header| match *header {
+        Header::Other(name, _) => !name.eq_ignore_ascii_case(CONTENT_DIGEST),
+        Header::Json => true,
+        Header::Sha256(digest) => digest == Sha256Field::of(body),
+    });
     let unpack = |header: &Header| match *header {
         Header::Other(name, value) => (name.into(), value.into()),
-        Header::Json => (CONTENT_TYPE.into(), JSON.into()),
-        Header::Sha256(digest) => (CONTENT_DIGEST.into(), digest.text().as_str().into()),
+        Header::Json => (Name::const_new(CONTENT_TYPE), JSON.into()),
+        Header::Sha256(digest) => (Name::const_new(CONTENT_DIGEST), digest.text().as_str().into()),
     };
-    Ok(HttpResponse {
-        status,
-        headers: headers.iter().map(unpack).collect(),
-        body: bytes.slice_ref(body),
-    })
+    let (headers, body) = (headers.iter().map(unpack).collect(), bytes.slice_ref(body));
+    Ok((HttpResponse { status, headers, body }, is_matched))
 }
 
 #[cfg(test)]
@@ -112,6 +121,18 @@ mod tests {
         for status in [100, 200, 504] {
             let bytes = encode(&answer(status, &[(CONTENT_TYPE, JSON)]));
             assert_eq!(twinrun_proto::effect::http_status(&bytes), Some(status));
+        }
+    }
+
+    #[test]
+    fn a_wrong_digest_in_any_form_is_found_beside_a_right_one() {
+        let [right, wrong] = [BODY, ""].map(|body| content_digest(body.as_bytes()));
+        let spaced = format!("{wrong} ");
+        for other in
+            [(CONTENT_DIGEST, &*wrong), (CONTENT_DIGEST, &spaced), ("Content-Digest", &wrong)]
+        {
+            let answer = answer(200, &[(CONTENT_DIGEST, &right), other]);
+            assert!(HttpResponse::from_bytes(&encode(&answer)).is_err(), "{other:?}");
         }
     }
 

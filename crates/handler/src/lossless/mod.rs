@@ -68,7 +68,7 @@ pub(crate) fn check_stored<T: Serialize + DeserializeOwned + PartialEq>(
     let read_back = checked_copy(value, text)?;
     // An equal value may have its elements in another order, which `read` takes for a loss. That is
     // the only way in which two values with one fingerprint can differ in their text.
-    if text.contains(&b'[') {
+    if memchr::memchr(b'[', text).is_some() {
         rewrite_checking(&read_back, text)?;
     }
     Ok(())

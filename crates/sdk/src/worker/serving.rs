@@ -95,7 +95,7 @@ impl Shared {
             let (run, job, ends_batch) = match pool.take_notice(id).or_else(|| executor.due(now)) {
                 Some(notice) => (executor.run_of(&notice), Job::Handle(notice), true),
                 None => match pool.take_work() {
-                    Some((work, is_last)) => (Some(work.id), Job::Start(work), is_last),
+                    Some((work, is_last)) => (Some(work.id()), Job::Start(work), is_last),
                     None => {
                         self.sleep(front, id, executor.next_wake() - now.moment);
                         (now, running_since) = (clock.now(), None);

@@ -5,7 +5,8 @@
 //! A thread that wants a core is charged only what it got, so neither does one that is overloaded.
 
 use std::sync::atomic::{
-    AtomicBool, AtomicI32, AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst,
+    AtomicBool, AtomicI32, AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::Release,
+    Ordering::SeqCst,
 };
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -273,7 +274,7 @@ impl Watched {
 impl Pulse {
     pub fn during<T>(&self, users_code: impl FnOnce() -> T) -> T {
         self.thread.store(thread_time::current_thread(), Relaxed);
-        self.beats.fetch_add(1, SeqCst);
+        let beats = self.beats.fetch_add(1, SeqCst) + 1;
         if self.watchdog.0.asleep.load(SeqCst) {
             self.watchdog.0.bell.notify_one();
         }
@@ -285,7 +286,8 @@ impl Pulse {
             users_code()
         };
         let result = crashes::flagging(self, || self.allocated.count(unless_halted));
-        self.beats.fetch_add(1, SeqCst);
+        // Only this thread writes, and it need not wait until the others can see this beat.
+        self.beats.store(beats + 1, Release);
         result
     }
 
