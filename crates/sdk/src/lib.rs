@@ -1,6 +1,8 @@
 //! All that a handler's author depends on.
 
 mod allocator;
+#[cfg(all(target_arch = "x86_64", target_env = "gnu", not(target_feature = "crt-static")))]
+mod equality;
 mod headroom;
 mod math;
 mod replay;
