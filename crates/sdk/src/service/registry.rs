@@ -10,13 +10,19 @@ use futures_util::future::LocalBoxFuture;
 use twinrun_handler::{App, BadWire, Wire};
 use twinrun_proto::{Name, limits};
 
+use super::timing::ServiceTimes;
 use super::{Call, CallTimes, Failure, Service};
 
 #[derive(Clone, Default)]
 pub(crate) struct Services {
     app: App,
-    by_name: BTreeMap<Name, Arc<dyn Erased>>,
+    by_name: BTreeMap<Name, Arc<Timed<dyn Erased>>>,
     call_times: CallTimes,
+}
+
+struct Timed<S: ?Sized> {
+    times: ServiceTimes,
+    service: S,
 }
 
 trait Erased: Send + Sync {
@@ -52,7 +58,8 @@ impl Services {
     pub fn insert<S: Service>(&mut self, name: Name, service: S) -> Result<(), BadWire> {
         self.app.check_service::<S::Request, S::Answer>(&name)?;
         self.app.expect_answers::<S::Answer>(&name);
-        self.by_name.insert(name, Arc::new(service));
+        let times = ServiceTimes::new(self.call_times(), name.clone());
+        self.by_name.insert(name, Arc::new(Timed { times, service }));
         Ok(())
     }
 
@@ -76,17 +83,17 @@ impl Services {
     /// The request to send for one that another build may have stored. Fails if that would not reach
     /// its service whole.
     pub fn readable_request(&self, name: &str, stored: &Bytes) -> Result<Bytes, String> {
-        let Some(service) = self.by_name.get(name) else { return Ok(stored.clone()) };
-        (service.readable_request(&self.app, stored))
+        let Some(timed) = self.by_name.get(name) else { return Ok(stored.clone()) };
+        (timed.service.readable_request(&self.app, stored))
             .map_err(|why| cut(format!("it waits for a build that can read its request: {why}")))
     }
 
     /// Whatever the service does, the result is within the limits of a tape.
     pub async fn call(&self, name: &str, request: &Bytes, call: &Call) -> Result<Bytes, Failure> {
-        let Some(service) = self.by_name.get(name) else {
+        let Some(Timed { times, service }) = self.by_name.get(name).map(Arc::as_ref) else {
             return Err(Failure::Unsent(format!("this worker has no service named {name:?}")));
         };
-        let stopwatch = self.call_times.start(name, call);
+        let stopwatch = times.start(call);
         let traced =
             stopwatch.traceparent().map(|own| Call { traceparent: Some(own), ..call.clone() });
         let call = traced.as_ref().unwrap_or(call);

@@ -1,9 +1,11 @@
 //! Times each call to a service, for the worker's metrics and for the caller's trace.
 
+use std::sync::OnceLock;
 use std::time::{Instant, SystemTime};
 
 use bytes::Bytes;
-use prometheus::{HistogramOpts, HistogramVec};
+use prometheus::{Histogram, HistogramOpts, HistogramVec};
+use twinrun_proto::Name;
 use twinrun_proto::activity::LATENCY_BOUNDS_US;
 use twinrun_proto::trace::TraceParent;
 use twinrun_telemetry::{Finished, ServiceCall};
@@ -13,10 +15,17 @@ use super::{Call, EffectKey, Failure};
 #[derive(Clone)]
 pub(crate) struct CallTimes(pub HistogramVec);
 
+/// The times of one service's calls.
+pub(super) struct ServiceTimes {
+    all: CallTimes,
+    service: Name,
+    /// Finding a histogram by its labels takes a lock and a hash, so the busiest one is kept.
+    answered_lookups: OnceLock<Histogram>,
+}
+
 /// Records its call when it is dropped, as a call that is given up never returns.
 pub(super) struct Stopwatch<'a> {
-    times: &'a CallTimes,
-    service: &'a str,
+    times: &'a ServiceTimes,
     effect: Option<EffectKey>,
     began: Instant,
     failure: Option<&'static str>,
@@ -33,13 +42,16 @@ impl Default for CallTimes {
     }
 }
 
-impl CallTimes {
-    pub(super) fn start<'a>(&'a self, service: &'a str, call: &Call) -> Stopwatch<'a> {
+impl ServiceTimes {
+    pub fn new(all: CallTimes, service: Name) -> Self {
+        Self { all, service, answered_lookups: OnceLock::new() }
+    }
+
+    pub fn start(&self, call: &Call) -> Stopwatch<'_> {
         let field = call.traceparent.as_deref().filter(|_| twinrun_telemetry::is_on());
         let caller = field.and_then(TraceParent::if_sampled);
         Stopwatch {
             times: self,
-            service,
             effect: call.effect.map(|it| it.key),
             began: Instant::now(),
             failure: Some("abandoned"),
@@ -64,13 +76,18 @@ impl Stopwatch<'_> {
 
 impl Drop for Stopwatch<'_> {
     fn drop(&mut self) {
-        let Self { service, effect, failure, .. } = *self;
+        let Self {
+            times: ServiceTimes { all, service, answered_lookups }, effect, failure, ..
+        } = *self;
         let took = self.began.elapsed();
         let kind = if effect.is_some() { "effect" } else { "lookup" };
-        let labels = [service, kind, failure.unwrap_or("answered")];
-        self.times.0.with_label_values(&labels).observe(took.as_secs_f64());
+        let find = || all.0.with_label_values(&[service, kind, failure.unwrap_or("answered")]);
+        match (effect, failure) {
+            (None, None) => answered_lookups.get_or_init(find).observe(took.as_secs_f64()),
+            _ => find().observe(took.as_secs_f64()),
+        }
         if let Some((caller, span)) = self.span {
-            let (service, now) = (service.into(), SystemTime::now());
+            let (service, now) = (service.as_str().into(), SystemTime::now());
             let call =
                 ServiceCall { caller, span, service, effect, time: now - took..now, failure };
             twinrun_telemetry::record(Finished::Service(call));

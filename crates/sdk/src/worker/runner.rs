@@ -13,7 +13,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::MutexGuard;
 use tokio::sync::Notify;
-use tokio::task::{AbortHandle, spawn_local};
+use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{Instant, sleep};
 use twinrun_handler::boundary::{Boundary, Links};
 use twinrun_handler::engine::{Notice, Output, TaskId};
@@ -31,7 +31,7 @@ use super::pool::Pool;
 use super::serving::{KeeperLink, Setting, Shared};
 use super::threads::{WorkPool, boundary, spawn_confined};
 use super::turns::count_lookups;
-use crate::service::Call;
+use crate::service::{Call, Failure};
 
 /// How often the handler threads are looked at while runs may be slow, and how long the links may then
 /// go unread.
@@ -46,9 +46,9 @@ pub struct Runner {
     shared: Arc<Shared>,
     boundary: Boundary,
     connections: Cell<u64>,
-    tasks: RefCell<HashMap<TaskId, AbortHandle>>,
+    tasks: RefCell<HashMap<TaskId, JoinHandle<()>>>,
     /// News of tasks, which their executors have yet to be told.
-    notices: RefCell<Vec<(TaskId, Notice)>>,
+    notices: RefCell<Vec<(TaskId, Observed)>>,
     work: WorkPool,
     hang_up: Arc<Notify>,
     fences: std::sync::mpsc::Sender<Vec<Sealed<Fence>>>,
@@ -141,9 +141,9 @@ impl Runner {
             let now = self.shared.moment();
             let (calls, tick) = {
                 let front = &mut self.shared.front.lock();
-                for (task, notice) in self.notices.borrow_mut().drain(..) {
+                for (task, observed) in self.notices.borrow_mut().drain(..) {
                     let executor = task.executor();
-                    front.pool(executor).notify(executor, notice);
+                    front.pool(executor).notify(executor, Notice::Finished(task, observed));
                 }
                 if now >= next_inspection {
                     next_inspection = now + HELD / 4;
@@ -200,22 +200,23 @@ impl Runner {
     fn perform(self: &Rc<Self>, output: Output) {
         match output {
             Output::Lookup { task, service, request, trace } => {
-                let shared = self.shared.clone();
+                let runner = self.clone();
                 self.start_task(task, async move {
                     let call = Call { traceparent: trace, ..Call::lookup() };
-                    match shared.setting.services.call(&service, &request, &call).await {
-                        Ok(answer) => Observed::Answer(answer),
-                        Err(failure) => Observed::NoAnswer(failure.to_string()),
-                    }
+                    let answer =
+                        runner.shared.setting.services.call(&service, &request, &call).await;
+                    let failed = |failure: Failure| Observed::NoAnswer(failure.to_string());
+                    runner.finish(task, answer.map_or_else(failed, Observed::Answer));
                 });
             }
             Output::Thread { task, work, suspect } => {
                 let pulse = self.shared.setting.watchdog.watch(limits::ATTEMPT_TIME);
                 pulse.work_for(suspect);
                 let working = self.work.run(move || pulse.during(work));
+                let runner = self.clone();
                 self.start_task(task, async move {
-                    _ = working.await;
-                    Observed::Done
+                    working.await;
+                    runner.finish(task, Observed::Done);
                 });
             }
             Output::Cancel(task) => _ = self.tasks.borrow_mut().remove(&task).map(|it| it.abort()),
@@ -224,19 +225,17 @@ impl Runner {
         }
     }
 
-    fn notify(&self, task: TaskId, notice: Notice) {
-        self.notices.borrow_mut().push((task, notice));
-        self.shared.bell.notify_one();
+    fn start_task(&self, task: TaskId, work: impl Future<Output = ()> + 'static) {
+        self.tasks.borrow_mut().insert(task, spawn_local(work));
     }
 
-    fn start_task(self: &Rc<Self>, task: TaskId, work: impl Future<Output = Observed> + 'static) {
-        let runner = self.clone();
-        let running = spawn_local(async move {
-            let observed = work.await;
-            runner.tasks.borrow_mut().remove(&task);
-            runner.notify(task, Notice::Finished(task, observed));
-        });
-        self.tasks.borrow_mut().insert(task, running.abort_handle());
+    fn finish(&self, task: TaskId, observed: Observed) {
+        self.tasks.borrow_mut().remove(&task);
+        let mut notices = self.notices.borrow_mut();
+        if notices.is_empty() {
+            self.shared.bell.notify_one();
+        }
+        notices.push((task, observed));
     }
 }
 

@@ -8,6 +8,7 @@ use hyper::http::response::Parts;
 use hyper::{Method, Request};
 use twinrun_handler::Wire;
 use twinrun_handler::http::{HttpRequest, HttpResponse};
+use twinrun_proto::cursor::as_text;
 use twinrun_proto::effect::Setback;
 use twinrun_proto::{Timestamp, limits};
 
@@ -83,9 +84,14 @@ pub fn answer(head: &Parts, body: Bytes, trailers: Option<&HeaderMap>) -> HttpRe
     let headers = (head.headers.iter())
         .chain(trailers.filter(|(name, _)| *name == "content-digest"))
         .filter(|(name, _)| *name != header::SET_COOKIE && !FRAMING.contains(&name.as_str()))
-        .map(|(name, value)| (name.as_str().into(), String::from_utf8_lossy(value.as_ref()).into()))
+        .map(|(name, value)| (name.as_str().into(), lossy_text(value.as_bytes())))
         .collect();
     HttpResponse { status: head.status.as_u16(), headers, body }
+}
+
+/// The standard library's lossy conversion reads a byte at a time, even if nothing is lost.
+fn lossy_text(bytes: &[u8]) -> String {
+    as_text(bytes).map_or_else(|| String::from_utf8_lossy(bytes).into(), String::from)
 }
 
 /// A server may name the protocols that it supports in any answer (RFC 9110, section 7.8). A proxy
