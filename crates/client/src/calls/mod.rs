@@ -14,12 +14,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
+use smallvec::SmallVec;
 use twinrun_proto::bundle::{Bundle, ClientStatement};
 use twinrun_proto::client::{Ask, Call, Leadership, Reply, ToClient};
 use twinrun_proto::slots::SlotMap;
 use twinrun_proto::stream::Receipt;
 use twinrun_proto::view::View;
-use twinrun_proto::{Moment, NodeId, Seal, Sealed, ShardId};
+use twinrun_proto::{Moment, NodeId, Seal, Sealed, ShardId, prefetch};
 
 pub use self::answer::{Answer, Vouched};
 use self::answer::{Evidence, Source};
@@ -358,6 +359,7 @@ impl<T> Calls<T> {
         } else if !self.routes.is_current(bundle.proof.place) {
             return;
         }
+        self.prefetch_calls_of(bundle);
         for (nth, (numbers, encoded)) in bundle.items().enumerate() {
             let source = Source { bundle, nth };
             match if is_valid { ClientStatement::decode(encoded) } else { None } {
@@ -368,6 +370,19 @@ impl<T> Calls<T> {
                     numbers.for_each(|number| self.handle_failed_proof(now, number));
                 }
                 Some(statement) => self.hand_out(now, link, numbers, source, statement),
+            }
+        }
+    }
+
+    /// A call has left the cache by the time of its reply.
+    fn prefetch_calls_of(&self, bundle: &Bundle) {
+        let numbers = bundle.items().flat_map(|(numbers, _)| numbers);
+        let calls: SmallVec<[&Open<T>; 64]> =
+            numbers.filter_map(|it| self.open.get(&it).map(Box::as_ref)).collect();
+        calls.iter().for_each(|open| prefetch(*open));
+        for open in calls {
+            if let Ask::Invoke(request) = &open.call.ask {
+                request.prefetch();
             }
         }
     }
