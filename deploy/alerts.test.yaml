@@ -145,6 +145,12 @@ tests:
     promql_expr_test: [{expr: 'count(ALERTS{alertname="LatencyHigh",alertstate="firing"})', eval_time: 22m, exp_samples: *fired}]
   - interval: 1m
     input_series:
+      - {series: 'twinrun_memory_budget_bytes{instance="k0"}', values: 1000x90}
+      - {series: 'twinrun_memory_needed_bytes{instance="k0"}', values: 800x9 950x80}
+    alert_rule_test: [{alertname: MemoryShort, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="MemoryShort",alertstate="firing"})', eval_time: 14m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
       - {series: 'twinrun_vain_reads_total{instance="k0"}', values: 0+6000x9 200000+120000x80}
     alert_rule_test: [{alertname: IndexCacheSmall, eval_time: 9m}]
     promql_expr_test: [{expr: 'count(ALERTS{alertname="IndexCacheSmall",alertstate="firing"})', eval_time: 25m, exp_samples: *fired}]

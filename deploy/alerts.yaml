@@ -64,6 +64,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} found damage on its disk"}
 
+      - alert: MemoryShort
+        expr: twinrun_memory_needed_bytes / twinrun_memory_budget_bytes > 0.9
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} needs {{ $value | humanizePercentage }} of its memory budget"}
+
       - alert: IndexCacheSmall
         expr: rate(twinrun_vain_reads_total[5m]) > 1000
         for: 10m

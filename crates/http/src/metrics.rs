@@ -84,6 +84,7 @@ pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Pro
         [(None, full_in.map_or(u64::MAX, |time| time.as_secs()))],
     );
     page.vitals((host.vitals)());
+    page.memory(lanes.iter().find_map(|lane| lane.memory).unwrap_or_default());
     page.counters(&lanes);
     page.replicas(&replicas, &lanes);
     page.workers(&lanes, &view);
@@ -104,6 +105,16 @@ struct Page(Vec<MetricFamily>);
 type Sample = (Option<(&'static str, String)>, u64);
 
 impl Page {
+    fn memory(&mut self, memory: twinrun_proto::disk::Memory) {
+        self.gauge("memory_budget_bytes", "This keeper's --memory-mb", [(None, memory.budget)]);
+        let help = "The least memory that it could do with. Over its budget, it refuses new calls";
+        self.gauge("memory_needed_bytes", help, [(None, memory.needed)]);
+        self.gauge("cached_state_bytes", "The memory that states take", [(None, memory.states)]);
+        let readers = [("background", memory.fetched_states), ("lane", memory.unfetched_states)];
+        let reads = readers.map(|(by, count)| (Some(("by", by.to_owned())), count));
+        self.counter("cold_states_total", "States that were looked up on the disk", reads);
+    }
+
     fn vitals(&mut self, vitals: Vitals) {
         let own = [(vitals.certificate_expires, "keeper"), (vitals.https_expires, "https")];
         let worker = vitals.worker_expires.map(|(at, name)| (at, format!("worker {name}")));
@@ -119,7 +130,7 @@ impl Page {
         self.gauge("disk_damage_timestamp_seconds", help, [(None, vitals.last_disk_damage)]);
         let help = "Spans of archived history that this keeper's last scrub could not read";
         self.gauge("archive_damaged_spans", help, [(None, vitals.lost_spans)]);
-        let help = "Reads of the disk for an ID or a history page that was not there";
+        let help = "Reads of the disk for an ID, a state or a history page that was not there";
         self.counter("vain_reads_total", help, [(None, vitals.vain_reads)]);
         let help = "Spans that the collector did not take";
         self.counter("dropped_spans_total", help, [(None, vitals.dropped_spans)]);

@@ -100,7 +100,7 @@ pub struct SplitLimits {
     pub busy_windows: u32,
     /// While there are more keepers than shards, any steady use is enough.
     pub rate_with_idle_keepers: f64,
-    /// Of the entities' states, which are all in memory.
+    /// Of the entities' states. They are merged whole, from up to 2.5 times as much, and a merge takes at most 32 GiB.
     pub state_bytes: u64,
     /// Of all the rows that a split would divide, most of which are idempotency keys on the disk. This
     /// bounds the time that a move or a rebuild takes, and keeps shards small enough to even out disks.
@@ -136,7 +136,7 @@ impl Default for Tuning {
                 rate: 70_000.0,
                 busy_windows: 12,
                 rate_with_idle_keepers: 10.0,
-                state_bytes: 1 << 30,
+                state_bytes: 8 << 30,
                 divisible_bytes: 32 << 30,
             },
         }

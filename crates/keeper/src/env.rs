@@ -35,6 +35,8 @@ pub struct Env {
     /// The disk's state, read once a flush.
     pub synced: u64,
     pub is_disk_full: bool,
+    /// What cannot be evicted has outgrown the keeper's budget.
+    pub is_memory_full: bool,
     /// Some replica of this lane has long been waiting for it.
     pub is_disk_stuck: bool,
 }
@@ -57,6 +59,7 @@ impl Env {
             reaches_no_crew,
             synced,
             is_disk_full,
+            is_memory_full: false,
             is_disk_stuck: false,
         }
     }

@@ -392,6 +392,8 @@ pub struct LaneStatus {
     pub is_disk_full: bool,
     /// At the rate of the last hours, if the disk has been filling.
     pub disk_full_in: Option<std::time::Duration>,
+    /// Of the whole keeper.
+    pub memory: Option<crate::disk::Memory>,
     /// How long the latest sync of its log took.
     pub sync_ms: u64,
     /// The keeper has been told to stop, and only finishes what is open.

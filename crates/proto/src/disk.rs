@@ -8,7 +8,7 @@ use std::any::Any;
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -138,6 +138,11 @@ pub trait Disk: Send {
         None
     }
 
+    /// `None` if it has no budget.
+    fn memory(&self) -> Option<Memory> {
+        None
+    }
+
     /// The size of the segments that the logs of all shards have in use. One shard's entries can keep
     /// those that others have compacted on the disk.
     fn log_bytes(&self) -> u64 {
@@ -172,7 +177,7 @@ pub trait Disk: Send {
 /// The kinds of row in a store. They differ in how they are used, and so in how they are kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Table {
-    /// Entity name to record. Tens of millions of small rows, read and overwritten all the time.
+    /// Entity name to record. The busy rows are in memory, and the others may be [cold](Store::has_state).
     State,
     /// 16 uniformly random bytes to an invocation's conclusion. Billions of rows that are written
     /// once. Nearly every lookup is for a key that is absent.
@@ -299,9 +304,20 @@ pub trait Store: Send {
         false
     }
 
+    /// Whether any row of [`Table::State`] may be on the disk alone.
+    fn has_cold_states(&self) -> bool {
+        false
+    }
+
+    /// Whether reading this state waits for no disk. That holds until the next write, fetch or eviction.
+    fn has_state(&mut self, _key: Key) -> bool {
+        true
+    }
+
     /// Has other threads look these keys up, and returns a ticket. Reading the keys gives the same
     /// answers at any time, but waits for no disk once [`Store::fetched`] has reached that ticket.
-    fn fetch(&mut self, _keys: &[(Table, Key)]) -> u64 {
+    /// For the states of a store that has cold ones, that lasts as long as the pin does.
+    fn fetch(&mut self, _keys: &[(Table, Key)], _pin: &Pin) -> u64 {
         0
     }
 
@@ -332,10 +348,6 @@ pub trait Store: Send {
         Box::new(Finished(Some(self.ranges(table, keys, max_bytes))))
     }
 
-    /// Shows `visit` the rows of one small part of [`Table::State`], in any order. Parts count from 0,
-    /// and it returns false if there is no such part.
-    fn visit_state(&mut self, part: usize, visit: &mut VisitRow) -> Result<bool, Damaged>;
-
     /// Starts saving the rows as they are now, together with `head`, atomically. Not called while
     /// [`Store::is_saving`].
     fn checkpoint(&mut self, head: Bytes);
@@ -350,8 +362,8 @@ pub trait Store: Send {
     /// True when puts have outrun the disk. The keeper then pauses copying a snapshot in.
     fn is_congested(&self) -> bool;
 
-    /// The size of the rows of [`Table::State`], which are all in memory. It is 0 until
-    /// [`Store::evict`] has finished.
+    /// The size of the rows of [`Table::State`], which is an estimate if some are cold. It is 0 while
+    /// it would include rows that were shed.
     fn state_bytes(&self) -> u64 {
         0
     }
@@ -371,30 +383,22 @@ pub trait Store: Send {
     /// As [`Store::scan`], for the picked rows of `tables`, which may be [`Table::Metadata`], [`Table::State`] and
     /// [`Table::Ordered`].
     fn scan_picked(&mut self, tables: &[Table], is_picked: RowFn<bool>) -> Box<dyn Scan> {
-        let rows = self.book(&[][..]..&[u8::MAX][..], usize::MAX).and_then(|mut rows| {
-            visit_all_states(self, &mut |key, value| {
-                let [key, value] = [key, value].map(Bytes::copy_from_slice);
-                rows.push(Row { table: Table::State, key, value });
-            })?;
-            let all = [Bytes::new()..Bytes::from_static(&[u8::MAX])];
-            if tables.contains(&Table::Ordered) {
-                rows.extend(self.ranges(Table::Ordered, &all, usize::MAX)?.rows);
+        let mut rows = Vec::new();
+        let rows = visit_all(self.scan(), |row| {
+            if tables.contains(&row.table) && is_picked(row.table, &row.key, &row.value) {
+                rows.push(row);
             }
-            rows.retain(|row| {
-                tables.contains(&row.table) && is_picked(row.table, &row.key, &row.value)
-            });
-            Ok(rows)
-        });
+        })
+        .map(|()| rows);
         Box::new(Finished(Some(rows)))
     }
 
     /// About `max_bytes` of the lowest keys among the picked rows of [`Table::State`], as they are now.
     fn first_keys(&mut self, is_picked: RowFn<bool>, max_bytes: usize) -> Box<dyn Task<FirstKeys>> {
         let mut first = FirstKeys::new(max_bytes);
-        let visited = visit_all_states(self, &mut |key, value| {
-            if is_picked(Table::State, key, value) {
-                first.offer(key);
-            }
+        let states = self.scan_picked(&[Table::State], is_picked);
+        let visited = visit_all(states, |row| {
+            first.offer(&row.key);
         });
         Box::new(Finished(Some(visited.map(|()| first.sorted()))))
     }
@@ -453,7 +457,8 @@ pub trait Store: Send {
     /// to this time.
     fn finish_purge(&mut self, _erased_at: Timestamp) {}
 
-    /// Frees the memory of a few rows that were shed. Returns whether there may be more.
+    /// Frees the memory of a few rows that were shed, or of states that the keeper has no room for.
+    /// Returns whether there may be more.
     fn evict(&mut self) -> bool {
         false
     }
@@ -466,14 +471,42 @@ pub struct Usage {
     pub size: u64,
 }
 
+/// How a keeper's stores use its budget of memory. Sizes are in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memory {
+    pub budget: u64,
+    /// The least that it could do with, by evicting states.
+    pub needed: u64,
+    /// Of the states that are cached.
+    pub states: u64,
+    /// How many states other threads have looked up on the disk.
+    pub fetched_states: u64,
+    /// How many a lane has had to look up itself.
+    pub unfetched_states: u64,
+}
+
+impl Memory {
+    pub fn is_exceeded(self) -> bool {
+        self.needed > self.budget
+    }
+}
+
+/// Keeps the rows that were [fetched](Store::fetch) with it in memory, until it and its clones are dropped.
+#[derive(Clone, Default)]
+pub struct Pin(Arc<()>);
+
+impl Pin {
+    /// Has a strong count for as long as the rows must stay.
+    pub fn watch(&self) -> Weak<()> {
+        Arc::downgrade(&self.0)
+    }
+}
+
 /// A store's rows at one moment. Only the disk that made it can tell what is inside.
 pub type StoreFork = Arc<dyn Any + Send + Sync>;
 
 /// A function of a row's table, key and value, which any thread may call.
 pub type RowFn<T> = Arc<dyn Fn(Table, &[u8], &[u8]) -> T + Send + Sync>;
-
-/// Is given a row's key and its value.
-pub type VisitRow<'a> = dyn FnMut(&[u8], &[u8]) + 'a;
 
 /// Work that takes longer the larger a store is, and so goes on in the background.
 pub trait Task<T>: Send {
@@ -508,13 +541,13 @@ pub fn rows_in_ranges<I: Iterator<Item = Result<Row, Damaged>>>(
     Ok(RangeRows { rows, last: None })
 }
 
-fn visit_all_states(
-    store: &mut (impl Store + ?Sized),
-    visit: &mut VisitRow,
-) -> Result<(), Damaged> {
-    let mut part = 0;
-    while store.visit_state(part, visit)? {
-        part += 1;
+/// Waits for a whole scan. A lane may do so only with a store that has no threads of its own.
+pub fn visit_all(mut scan: Box<dyn Scan>, mut visit: impl FnMut(Row)) -> Result<(), Damaged> {
+    while let Some(rows) = scan.next(1 << 20)? {
+        if rows.is_empty() {
+            std::thread::yield_now();
+        }
+        rows.into_iter().for_each(&mut visit);
     }
     Ok(())
 }

@@ -1,7 +1,6 @@
 //! A keeper's flags.
 
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use twinrun_net::NodeArgs;
@@ -24,9 +23,10 @@ pub struct Args {
     /// Serve HTTPS with the key and certificate chain in this PEM file [default: the node's own]
     #[arg(long, value_name = "FILE", env = "TWINRUN_HTTPS_CERTIFICATE")]
     pub https_certificate: Option<PathBuf>,
-    /// MiB of memory for finding invocation IDs [default: an eighth of what the process may use]
-    #[arg(long, value_name = "MIB", env = "TWINRUN_INDEX_CACHE_MB")]
-    pub index_cache_mb: Option<NonZeroU32>,
+    /// MiB of memory for this keeper. States that do not fit are read from the disk
+    /// [default: half of the machine's or the container's memory]
+    #[arg(long, value_name = "MIB", env = "TWINRUN_MEMORY_MB", value_parser = clap::value_parser!(u32).range(64..))]
+    pub memory_mb: Option<u32>,
     #[command(flatten)]
     pub traces: TraceArgs,
 }

@@ -99,7 +99,7 @@ pub fn run(args: Args, sidecar: Option<Sidecar>) -> anyhow::Result<()> {
 
 fn open_storage(args: &Args, node: &Node) -> anyhow::Result<Storage> {
     let mut options = storage_options(node.faults().clone());
-    options.index_cache_bytes = args.index_cache_mb.map(|mb| u64::from(mb.get()) << 20);
+    options.memory_bytes = args.memory_mb.map(|mb| u64::from(mb) << 20);
     let storage = Storage::open(&args.data_dir, options)?;
     // A draft of the divergence reports would outlive every erasure. Storage has locked the folder.
     twinrun_net::files::remove_drafts(&args.data_dir)?;

@@ -66,7 +66,9 @@ use output::Output;
 pub use output::{Answer, AnyStatement, AttemptResult, Lost, Note};
 pub use selection::FirstNames;
 pub use sum::Sum;
-pub use tables::{FoundBase, Portion, RangeFetch, Tables, WARM_KEYS, decode_state, due_buckets};
+pub use tables::{
+    AwaitingStates, FoundBase, Portion, RangeFetch, Tables, WARM_KEYS, decode_state, due_buckets,
+};
 pub use tally::{Tally, TermEnds};
 use twinrun_proto::disk::{Damaged, LogId, Store, StoreFork};
 use twinrun_proto::effect::Salt;
@@ -188,6 +190,24 @@ impl ShardState {
         Ok(self.pending.push_back_mut(applied))
     }
 
+    /// The same, but it never waits for a state to be read from the disk. An entry that meets a cold one is
+    /// undone and gives `None`, and the [`Lookahead`] holds it back until that state has come.
+    pub fn try_apply(
+        &mut self,
+        (id, seal): (LogId, Seal),
+        data: &[u8],
+        is_leader: bool,
+    ) -> Result<Option<&Applied>, Damaged> {
+        self.tables.missed = Some(Default::default());
+        let result = self.apply((id, seal), data, is_leader).map(drop);
+        let Some(missed) = self.tables.missed.take().filter(|it| !it.is_empty()) else {
+            return result.map(|()| self.pending.back());
+        };
+        self.undo_after(id.index - 1);
+        self.lookahead.fetch_missed(&mut self.tables, (id.index, data), &missed)?;
+        Ok(None)
+    }
+
     /// Stores every entry up to the agreed one, and returns that one. Fails if this replica reached
     /// another digest there, for then it stands alone against the other two.
     pub fn agree(&mut self, agreement: Agreement) -> Result<Option<Applied>, Damaged> {
@@ -226,11 +246,15 @@ impl ShardState {
     /// Undoes the entries after `index`, but none that is agreed.
     pub fn roll_back(&mut self, index: u64) {
         if index < self.applied() {
-            self.pending.truncate(index.saturating_sub(self.head.index()) as usize);
-            let sum = self.pending.back().map_or(self.head.sum, |applied| applied.sum);
-            self.tables.roll_back(self.applied(), sum);
-            self.cached = Cached::default();
+            self.undo_after(index);
         }
+    }
+
+    fn undo_after(&mut self, index: u64) {
+        self.pending.truncate(index.saturating_sub(self.head.index()) as usize);
+        let sum = self.pending.back().map_or(self.head.sum, |applied| applied.sum);
+        self.tables.roll_back(self.applied(), sum);
+        self.cached = Cached::default();
     }
 
     fn apply_current<'e>(

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinrun_proto::disk::{
-    Damaged, Key, LogId, RangeRows, Row, RowFn, Scan, Store, StoreFork, Table, VisitRow,
-    rows_in_ranges,
+    Damaged, Key, LogId, RangeRows, Row, RowFn, Scan, Store, StoreFork, Table, rows_in_ranges,
 };
 use twinrun_proto::effect::Effect;
 use twinrun_proto::fault::Faults;
@@ -201,13 +200,6 @@ impl Store for MemoryStore {
     fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged> {
         let is_wanted = |row: &Row| row.table == Table::Metadata && keys.contains(&&row.key[..]);
         Ok(self.rows().into_iter().filter(is_wanted).take(limit).collect())
-    }
-
-    fn visit_state(&mut self, part: usize, visit: &mut VisitRow) -> Result<bool, Damaged> {
-        let rows: Vec<_> =
-            self.rows().into_iter().filter(|row| row.table == Table::State).collect();
-        let rows = rows.chunks(100).nth(part);
-        Ok(rows.map(|rows| rows.iter().for_each(|row| visit(&row.key, &row.value))).is_some())
     }
 
     fn ranges(

@@ -4,16 +4,18 @@
 //! values that the same code reads then has a quota. Nothing is proven, as a sample only advises.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::Page;
 use twinrun_proto::deletion::{self, DELETED, TOMBSTONE};
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, Pin, Row, Scan, Table};
 use twinrun_proto::effect::{EffectKey, LookupBody, Notice};
 use twinrun_proto::request::{Bounce, Purpose};
 use twinrun_proto::sample::{StoredAs, StoredValue};
-use twinrun_proto::{Entity, Name, codec};
+use twinrun_proto::{Entity, Moment, Name, codec};
 
 use crate::in_place;
 use crate::rows::{BookKey, EffectRow, Queued, QueuedKey, Timer, TimerKey};
@@ -24,25 +26,52 @@ const GROUP_VALUES: usize = 1000;
 const GROUP_BYTES: usize = 4 << 20;
 /// A page ends at this size, so that even a debug build reads it within the time for an answer.
 const PAGE_BYTES: usize = 256 << 10;
-/// These bound how long one page keeps the leader from its other work.
-const STATE_PARTS_PER_PAGE: usize = 8;
-const OTHER_ROWS_PER_PAGE: usize = 1000;
+/// This bounds how long one page keeps the leader from its other work.
+const ROWS_PER_PAGE: usize = 1000;
+/// This bounds a shard's memory and threads. Any more samples wait for one to end.
+const MOST_SESSIONS: usize = 4;
+/// A client asks for its next page well within this time, and one that comes later starts its scan again.
+const IN_USE_FOR: Duration = Duration::from_secs(10);
+
+/// The values and the bytes that each group has, by its entity type.
+#[derive(Default, Serialize, Deserialize)]
+struct Quotas(BTreeMap<String, BTreeMap<StoredAs, (usize, usize)>>);
+
+impl Quotas {
+    /// Counts the value, unless its group is full.
+    fn take(&mut self, entity: &Entity, stored_as: &StoredAs, bytes: usize) -> bool {
+        let groups = match self.0.get_mut(entity.kind()) {
+            Some(groups) => groups,
+            None => self.0.entry(entity.kind().into()).or_default(),
+        };
+        let (count, size) = groups.entry(stored_as.clone()).or_default();
+        let has_room = *count < GROUP_VALUES && *size < GROUP_BYTES;
+        if has_room {
+            (*count, *size) = (*count + 1, *size + bytes);
+        }
+        has_room
+    }
+}
 
 /// Where a sample goes on.
 #[derive(Default, Serialize, Deserialize)]
 struct Cursor {
+    session: SessionId,
     position: Position,
-    /// The values and the bytes that each group has, by its entity type.
-    taken: BTreeMap<String, BTreeMap<StoredAs, (usize, usize)>>,
+    taken: Quotas,
+}
+
+/// Tells a sample from the others of the shard, under any leader.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct SessionId {
+    term: u64,
+    number: u64,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Position {
-    /// Rows may move between two pages, and a sample can afford to miss or repeat those.
-    State {
-        part: usize,
-        row: usize,
-    },
+    /// How many of the session's states have been given.
+    State(usize),
     Timers(Bytes),
     Sends(Bytes),
     Effects(Bytes),
@@ -50,23 +79,147 @@ enum Position {
 
 impl Default for Position {
     fn default() -> Self {
-        Self::State { part: 0, row: 0 }
+        Self::State(0)
     }
 }
 
-/// `after` is the `next` of the page before. Anything else starts at the beginning.
-pub fn page(tables: &mut Tables, after: &[u8]) -> Result<Page<StoredValue>, Damaged> {
-    let cursor = codec::decode(after).unwrap_or_default();
-    let mut sampler = Sampler { cursor, values: Vec::new(), bytes: 0 };
-    let next =
-        sampler.fill(tables)?.map(|position| codec::encode(&Cursor { position, ..sampler.cursor }));
-    for value in &mut sampler.values {
-        value.entity_schema = match value.stored_as {
-            StoredAs::State { schema } => schema,
-            _ => schema_of(tables, &value.entity)?,
-        };
+/// The samples that a leader is giving.
+#[derive(Default)]
+pub struct Samples {
+    sessions: Vec<Session>,
+    started: u64,
+}
+
+struct Session {
+    id: SessionId,
+    used_at: Moment,
+    /// It picks the states of the sample in the background, as most may be on the disk alone.
+    scan: Option<Box<dyn Scan>>,
+    states: Vec<StoredValue>,
+    /// For the states whose schemas the next page needs.
+    pin: Pin,
+}
+
+impl Samples {
+    /// `after` is the `next` of the page before. Anything else starts at the beginning. A page that is not
+    /// ready is empty, and its `next` asks for it again.
+    pub fn page(
+        &mut self,
+        now: Moment,
+        term: u64,
+        tables: &mut Tables,
+        after: &[u8],
+    ) -> Result<Page<StoredValue>, Damaged> {
+        let mut cursor = codec::decode(after).unwrap_or_else(|_| {
+            self.started += 1;
+            Cursor { session: SessionId { term, number: self.started }, ..Cursor::default() }
+        });
+        let owned = tables.layout()?.owned;
+        let session = self.session(now, &mut cursor, tables)?;
+        let not_ready = Page { items: Vec::new(), next: Some(codec::encode(&cursor)), owned };
+        let Some(session) = session else { return Ok(not_ready) };
+        if !session.has_all_states()? {
+            return Ok(not_ready);
+        }
+        let mut sampler = Sampler { cursor, values: Vec::new(), bytes: 0 };
+        let next = sampler.fill(tables, &session.states)?;
+        let Sampler { cursor, mut values, .. } = sampler;
+        if !session.fill_in_schemas(tables, &mut values)? {
+            return Ok(not_ready);
+        }
+        self.sessions.retain(|it| next.is_some() || it.id != cursor.session);
+        let next = next.map(|position| codec::encode(&Cursor { position, ..cursor }));
+        Ok(Page { items: values, next, owned })
     }
-    Ok(Page { items: sampler.values, next, owned: tables.layout()?.owned })
+
+    pub fn drop_abandoned(&mut self, now: Moment) {
+        self.sessions.retain(|it| now - it.used_at < IN_USE_FOR);
+    }
+
+    /// `None` if there is no room for a new one.
+    fn session(
+        &mut self,
+        now: Moment,
+        cursor: &mut Cursor,
+        tables: &mut Tables,
+    ) -> Result<Option<&mut Session>, Damaged> {
+        let id = cursor.session;
+        if self.sessions.len() < MOST_SESSIONS && self.sessions.iter().all(|it| it.id != id) {
+            let mut scan = None;
+            if let Position::State(given) = &mut cursor.position {
+                // Another scan picks other states.
+                (scan, *given) = (Some(scan_states(tables)?), 0);
+            }
+            let (states, pin) = Default::default();
+            self.sessions.push(Session { id, used_at: now, scan, states, pin });
+        }
+        let mut session = self.sessions.iter_mut().find(|it| it.id == id);
+        session.iter_mut().for_each(|it| it.used_at = now);
+        Ok(session)
+    }
+}
+
+impl Session {
+    fn has_all_states(&mut self) -> Result<bool, Damaged> {
+        while let Some(scan) = &mut self.scan {
+            match scan.next(PAGE_BYTES)? {
+                None => self.scan = None,
+                Some(rows) if rows.is_empty() => return Ok(false),
+                Some(rows) => {
+                    self.states.extend(rows.iter().filter_map(|Row { key, value, .. }| {
+                        let (entity, entity_schema, text) = read_state(key, value)?;
+                        let stored_as = StoredAs::State { schema: entity_schema };
+                        Some(StoredValue {
+                            entity,
+                            entity_schema,
+                            stored_as,
+                            bytes: value.slice_ref(text),
+                        })
+                    }))
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns false if that must wait for the disk.
+    fn fill_in_schemas(
+        &mut self,
+        tables: &mut Tables,
+        values: &mut [StoredValue],
+    ) -> Result<bool, Damaged> {
+        tables.store.fetched();
+        let others = values.iter_mut().filter(|it| !matches!(it.stored_as, StoredAs::State { .. }));
+        let others = Vec::from_iter(others);
+        if !others.iter().all(|it| tables.has_state(&it.entity)) {
+            tables.fetch_states(others.iter().map(|it| it.entity.as_str().as_bytes()), &self.pin);
+            return Ok(false);
+        }
+        for value in others {
+            value.entity_schema = schema_of(tables, &value.entity)?;
+        }
+        self.pin = Pin::default();
+        Ok(true)
+    }
+}
+
+fn scan_states(tables: &mut Tables) -> Result<Box<dyn Scan>, Damaged> {
+    let (layout, quotas) = (tables.layout()?, Mutex::<Quotas>::default());
+    let is_picked = move |_, key: &[u8], row: &[u8]| {
+        read_state(key, row).is_some_and(|(entity, schema, text)| {
+            let mut quotas = quotas.lock().expect("only the scan's thread takes it");
+            layout.owns(&entity) && quotas.take(&entity, &StoredAs::State { schema }, text.len())
+        })
+    };
+    Ok(tables.store.scan_picked(&[Table::State], Arc::new(is_picked)))
+}
+
+/// An entity, with its state's schema and text. A tombstone has none.
+fn read_state<'a>(key: &[u8], row: &'a [u8]) -> Option<(Entity, u32, &'a [u8])> {
+    let entity = str::from_utf8(key).ok()?.parse().ok()?;
+    let record =
+        in_place::record(&mut in_place::Cursor(row)).filter(|it| it.schema != TOMBSTONE)?;
+    Some((entity, record.schema & !DELETED, record.value))
 }
 
 fn schema_of(tables: &mut Tables, entity: &Entity) -> Result<u32, Damaged> {
@@ -82,12 +235,16 @@ struct Sampler {
 
 impl Sampler {
     /// Gives the position of the next page, if there is one.
-    fn fill(&mut self, tables: &mut Tables) -> Result<Option<Position>, Damaged> {
+    fn fill(
+        &mut self,
+        tables: &mut Tables,
+        states: &[StoredValue],
+    ) -> Result<Option<Position>, Damaged> {
         use Position::{Effects, Sends, State, Timers};
         let mut position = std::mem::take(&mut self.cursor.position);
         loop {
             let (unfinished, following): (_, fn(Bytes) -> Position) = match position {
-                State { part, row } => (self.states(tables, part, row)?, Timers),
+                State(given) => (self.states(states, given).map(State), Timers),
                 Timers(after) => {
                     (self.rows::<TimerKey>(tables, &after, Self::timer)?.map(Timers), Sends)
                 }
@@ -105,34 +262,15 @@ impl Sampler {
         }
     }
 
-    fn states(
-        &mut self,
-        tables: &mut Tables,
-        first_part: usize,
-        first_row: usize,
-    ) -> Result<Option<Position>, Damaged> {
-        let (layout, end) = (tables.layout()?, first_part.saturating_add(STATE_PARTS_PER_PAGE));
-        for part in first_part..end {
-            let (mut row, mut unfinished) = (0, None);
-            let exists = tables.store.visit_state(part, &mut |key, value| {
-                if self.bytes >= PAGE_BYTES {
-                    unfinished.get_or_insert(Position::State { part, row });
-                } else if (part, row) >= (first_part, first_row)
-                    && let Some(entity) = str::from_utf8(key).ok().and_then(|it| it.parse().ok())
-                    && layout.owns(&entity)
-                    && let Some(record) = in_place::record(&mut in_place::Cursor(value))
-                    && record.schema != TOMBSTONE
-                {
-                    let schema = record.schema & !DELETED;
-                    self.offer(&entity, StoredAs::State { schema }, record.value);
-                }
-                row += 1;
-            })?;
-            if !exists || unfinished.is_some() {
-                return Ok(unfinished);
+    /// Gives how many have then been given, unless they have ended.
+    fn states(&mut self, states: &[StoredValue], given: usize) -> Option<usize> {
+        for (at, state) in states.iter().enumerate().skip(given) {
+            if self.bytes >= PAGE_BYTES {
+                return Some(at);
             }
+            self.push(state.clone());
         }
-        Ok(Some(Position::State { part: end, row: 0 }))
+        None
     }
 
     /// Gives the key after which the rows of this kind go on, unless they have ended.
@@ -142,7 +280,7 @@ impl Sampler {
         after: &[u8],
         offer: fn(&mut Self, K::Row),
     ) -> Result<Option<Bytes>, Damaged> {
-        let portion = tables.portion::<K>(after, OTHER_ROWS_PER_PAGE)?;
+        let portion = tables.portion::<K>(after, ROWS_PER_PAGE)?;
         for (key, row) in portion.rows {
             offer(self, row);
             if self.bytes >= PAGE_BYTES {
@@ -202,24 +340,20 @@ impl Sampler {
 
     /// Takes the value, unless its group is full.
     fn offer(&mut self, entity: &Entity, stored_as: StoredAs, bytes: &[u8]) {
-        let groups = match self.cursor.taken.get_mut(entity.kind()) {
-            Some(groups) => groups,
-            None => self.cursor.taken.entry(entity.kind().into()).or_default(),
-        };
-        let (count, size) = groups.entry(stored_as.clone()).or_default();
-        if *count < GROUP_VALUES && *size < GROUP_BYTES {
-            (*count, *size) = (*count + 1, *size + bytes.len());
-            self.bytes += entity.as_str().len() + bytes.len();
+        if self.cursor.taken.take(entity, &stored_as, bytes.len()) {
             let (entity, bytes) = (entity.clone(), Bytes::copy_from_slice(bytes));
-            self.values.push(StoredValue { entity, entity_schema: 0, stored_as, bytes });
+            self.push(StoredValue { entity, entity_schema: 0, stored_as, bytes });
         }
+    }
+
+    fn push(&mut self, value: StoredValue) {
+        self.bytes += value.entity.as_str().len() + value.bytes.len();
+        self.values.push(value);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use twinrun_proto::ShardId;
     use twinrun_proto::outcome::{Ending, Outgoing};
     use twinrun_proto::request::Record;
@@ -239,8 +373,9 @@ mod tests {
 
     fn pages(rig: &mut Rig) -> Vec<Vec<StoredValue>> {
         let (mut pages, mut next) = (Vec::new(), Some(Bytes::new()));
+        let mut samples = Samples::default();
         while let Some(after) = next {
-            let page = page(&mut rig.state.tables, &after).unwrap();
+            let page = samples.page(Moment::default(), 1, &mut rig.state.tables, &after).unwrap();
             pages.push(page.items);
             next = page.next;
         }

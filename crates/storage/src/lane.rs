@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_proto::disk::{
-    Damaged, Disk, LogEntry, LogWrite, Opened, Store, StoreFork, Task, Tombstone, Usage,
+    Damaged, Disk, LogEntry, LogWrite, Memory, Opened, Store, StoreFork, Task, Tombstone, Usage,
 };
 use twinrun_proto::{Name, ShardId};
 
@@ -68,6 +68,10 @@ impl Disk for Lane {
 
     fn usage(&self) -> Option<Usage> {
         self.shared.volume.usage().ok()
+    }
+
+    fn memory(&self) -> Option<Memory> {
+        Some(self.shared.stores.cache.budget.memory())
     }
 
     fn log_bytes(&self) -> u64 {

@@ -10,6 +10,7 @@
 //! An error from the system is never damage, as the data behind it may be whole and the last copy. At
 //! the start, it fails [`Storage::open`] before any file has changed. Later, a failed read ends the process.
 
+mod budget;
 mod damage;
 mod directory;
 mod frame;
@@ -30,6 +31,7 @@ use std::time::Duration;
 
 use twinrun_proto::disk::Disk;
 
+use crate::budget::Budget;
 pub use crate::damage::{last_damage, note_damage};
 use crate::directory::Directory;
 pub use crate::directory::{UNOWNED_PREFIX, has_first_format};
@@ -63,8 +65,10 @@ pub struct Options {
     /// Runs on the log's writer thread before each sync, with the bytes of the file that are not yet
     /// durable. An error counts as a failed sync. Injected faults go here.
     pub before_sync: Option<Arc<BeforeSync>>,
-    /// Bounds the memory for finding IDs and history pages. By default it is an eighth of what the
-    /// process may use.
+    /// The keeper's budget. By default it is half of what the process may use, which leaves the rest to
+    /// the page cache.
+    pub memory_bytes: Option<u64>,
+    /// The part of that for locators, in place of a quarter. Tests and measurements set it.
     pub index_cache_bytes: Option<u64>,
 }
 
@@ -125,9 +129,10 @@ impl Storage {
         let directory = Directory::lock(dir)?;
         let load = || {
             let volume = Arc::new(Volume::new(dir)?);
-            let cache_bytes = options.index_cache_bytes.unwrap_or_else(|| memory::limit() / 8);
+            let budget = Budget::new(options.memory_bytes.unwrap_or_else(|| memory::limit() / 2));
+            let cache_bytes = options.index_cache_bytes.unwrap_or(budget.for_locators());
             let segments = log::read_segments(&directory.log())?;
-            let checkpoints = Checkpoints::read(directory.stores(), &volume, cache_bytes)?;
+            let checkpoints = Checkpoints::read(directory.stores(), &volume, budget, cache_bytes)?;
             // Only now that all has been read may anything change.
             directory.prepare()?;
             let log = Log::open(directory.log(), segments, &volume, options, sizes)?;

@@ -28,12 +28,15 @@ pub enum Feature {
     CopiedDisks,
     /// A spare shard, as a split that release 0.4 cancelled has left. The first split copies its rows.
     Spare,
+    /// Most keepers have room for a few states only, and fetch the others from their disks.
+    ColdStates,
 }
 
 impl Feature {
     /// The share of the seeds that have it.
     pub(crate) fn share(self) -> f64 {
         match self {
+            Self::ColdStates => 0.5,
             Self::Archive => 0.4,
             Self::Coins | Self::Purses | Self::Diaries | Self::Lockers | Self::Tickets => 0.3,
             Self::ColdHistory | Self::CopiedDisks | Self::Spare => 0.2,
@@ -49,6 +52,7 @@ impl Feature {
                 plan.add_trouble(Trouble::ArchiveOutage, 8);
             }
             Self::CopiedDisks => plan.add_trouble(Trouble::CopiedDisks, 4),
+            Self::ColdStates => plan.add_trouble(Trouble::FullMemory, 8),
             Self::Spare => plan.add_trouble(Trouble::Split, 4),
             _ => {}
         }

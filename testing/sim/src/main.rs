@@ -136,7 +136,8 @@ fn main() -> ExitCode {
 }
 
 fn trouble(name: &str) -> Result<Trouble, String> {
-    let all = [Trouble::ALL, &[Trouble::CopiedDisks, Trouble::ArchiveOutage]].concat();
+    let all = [Trouble::ALL, &[Trouble::CopiedDisks, Trouble::FullMemory, Trouble::ArchiveOutage]]
+        .concat();
     let found = all.iter().find(|trouble| format!("{trouble:?}") == name);
     found.copied().ok_or_else(|| format!("it must be one of {all:?}"))
 }

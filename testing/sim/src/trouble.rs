@@ -10,6 +10,8 @@ macro_rules! troubles {
             /// All keepers, or all but one, boot on copies of their disks, and then on their own
             /// again. Only with its [`Feature`](crate::Feature).
             CopiedDisks,
+            /// A keeper is over its budget of memory. Only with cold states.
+            FullMemory,
             /// Every archiver hangs. Only with an archive.
             ArchiveOutage,
         }

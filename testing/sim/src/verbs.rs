@@ -255,6 +255,11 @@ impl Cluster {
         }
     }
 
+    pub fn set_memory_full(&mut self, keeper: Host, is_full: bool) {
+        info!(host = %self.name(keeper), is_full, "fault: full memory");
+        self.keepers[keeper.index()].drive.lock().is_memory_full = is_full;
+    }
+
     /// Keeps a keeper's views from reaching its disk, or lets them again.
     pub fn hold_back_views(&mut self, keeper: Host, holds_back: bool) {
         self.keepers[keeper.index()].holds_back_views = holds_back;

@@ -55,6 +55,7 @@ with_no_disaster! {
     atomic_calls_are_strictly_serializable: Purses, 16;
     copies_of_the_disks_confirm_nothing: CopiedDisks, 15;
     a_split_that_copies_its_rows_to_a_spare_keeps_every_promise: Spare, 15;
+    no_lane_waits_for_a_cold_state_and_no_verdict_depends_on_one: ColdStates, 20;
 }
 
 #[test]

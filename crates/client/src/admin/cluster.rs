@@ -249,6 +249,7 @@ impl Cluster {
                 .push(format!("{keeper} reaches no worker, though another keeper does"));
         }
         cluster.warnings.extend(full_disks(view, statuses));
+        cluster.warnings.extend(full_memories(view, statuses));
         cluster.warnings.extend(late_erasures(view, statuses));
         cluster.warnings.extend(unerased_folders(view, statuses));
         cluster.warnings.extend(cluster.archive.as_ref().and_then(ArchiveReport::warning));
@@ -314,6 +315,17 @@ fn full_disks(view: &View, statuses: &Statuses) -> impl Iterator<Item = String> 
         }
         let days = days_until_full(lanes).filter(|days| *days < DISK_WARNING_DAYS)?;
         Some(format!("the disk of {name} will be full in {days} days"))
+    })
+}
+
+fn full_memories(view: &View, statuses: &Statuses) -> impl Iterator<Item = String> {
+    statuses.iter().filter_map(|(keeper, lanes)| {
+        let memory = lanes.iter().filter_map(|lane| lane.memory).find(|it| it.is_exceeded())?;
+        let (name, needed, budget) =
+            (view.name_of(*keeper), memory.needed >> 20, memory.budget >> 20);
+        Some(format!(
+            "{name} refuses new calls, as it needs {needed} MiB and has --memory-mb {budget}"
+        ))
     })
 }
 

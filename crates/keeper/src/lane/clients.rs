@@ -163,6 +163,7 @@ impl Lane {
             queues,
             activity: out.meter.read(env.now.moment),
             is_disk_full: env.is_disk_full,
+            memory: self.local.disk.memory(),
             disk_full_in: self.disk_trend.time_until_full(),
             sync_ms: self.local.disk.sync_time().unwrap_or_default().as_millis() as u64,
             is_stopping: self.local.fitness.is_draining,

@@ -317,7 +317,10 @@ fn new_call(
     request: EncodedRequest,
 ) -> Result<Invocation, Damaged> {
     let mut call = Invocation::of_call(request, asker, cx.now());
-    if cx.budget.payloads.has_met_large_state(call.request.kind()) {
+    // A cold state is charged for when its run starts.
+    if cx.budget.payloads.has_met_large_state(call.request.kind())
+        && cx.tables.has_state(call.request.entity())
+    {
         let bytes = cx.tables.state_size(call.request.entity())?;
         if bytes > LARGE_BYTES {
             call.rare().large_state_bytes = bytes;

@@ -11,6 +11,7 @@
 //! | `context` | Lends the queues, the budget and the proposal to all other parts. |
 //! | `budget` | Says how much work of each class may be in hand, and whose. |
 //! | `admission` | Checks clients' calls, and answers repeats. `arrivals` has their keys looked up, and `key_expiry` says which are too old. |
+//! | `cold_reads` | Has reads wait for states that are not in memory. |
 //! | `waiting_calls` | Starts new calls, has a burst wait, and refuses an overload. `read_shedding` refuses one of reads. |
 //! | `queues` | Keeps the open invocations, and starts each entity's runs. |
 //! | `endings` | Turns what comes back from a crew into log items. |
@@ -31,6 +32,7 @@ mod arriving;
 mod audit;
 mod background;
 mod budget;
+mod cold_reads;
 mod context;
 mod effects;
 mod endings;
@@ -72,7 +74,7 @@ use twinrun_proto::Moment;
 use twinrun_proto::disk::Damaged;
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::EntryWriter;
-use twinrun_shard::{Applied, Tables};
+use twinrun_shard::{Applied, AwaitingStates, Tables};
 
 use self::admission::Admission;
 pub use self::admission::EntityAsk;
@@ -90,6 +92,7 @@ use self::sends::{Inbox, Sends};
 use self::sharing::Sharing;
 use self::splitter::Splitter;
 use self::takeover::Takeover;
+use crate::asker::Asker;
 use crate::busy_share::Pressure;
 use crate::env::Env;
 use crate::out::Out;
@@ -97,6 +100,7 @@ use crate::out::Out;
 pub struct Leader {
     core: Core,
     admission: Admission,
+    cold_reads: AwaitingStates<(Asker, EntityAsk)>,
     waits: Waits,
     sends: Sends,
     effects: Effects,
@@ -134,6 +138,7 @@ impl Leader {
         scheduler.follow(self.core.proposal.shard, self.policies.overriding.as_ref());
         self.policies.offer_lost(env, out);
         self.policies.suggest_hold(env, out);
+        self.poll_cold_reads(env, tables, out)?;
 
         let cx = &mut self.core.context(env, tables, out);
         self.takeover.poll(cx)?;

@@ -78,6 +78,7 @@ impl Leader {
             takeover: Takeover::load(tables)?,
             sharing: Sharing::load(tables)?,
             splitter: Splitter::load(now, shard, tables)?,
+            cold_reads: Default::default(),
             must_restate_view: false,
             has_logged_start: false,
             core: Core { queues, budget, proposal },

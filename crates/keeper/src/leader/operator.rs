@@ -158,7 +158,8 @@ fn answer(
             return Ok(());
         }
         ShardAsk::Sample { after } => {
-            AdminAnswer::Sample(twinrun_shard::sample::page(tables, &after)?)
+            let (now, term) = (env.now.moment, proposal.term);
+            AdminAnswer::Sample(background.samples.page(now, term, tables, &after)?)
         }
         ShardAsk::Census { census, after } => {
             let Some(census) = census.open() else {

@@ -34,6 +34,7 @@ impl Leader {
             out.reply(asker, Reply::Moving);
             return Ok(());
         }
+        let Some(ask) = self.unless_cold(env, asker, ask, tables, out) else { return Ok(()) };
         self.admission.handle(&mut self.core.context(env, tables, out), asker, ask)
     }
 

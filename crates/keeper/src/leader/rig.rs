@@ -6,7 +6,7 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use twinrun_proto::disk::{Damaged, Key, RangeRows, Row, Scan, Store, StoreFork, Table, VisitRow};
+use twinrun_proto::disk::{Damaged, Key, RangeRows, Row, Scan, Store, StoreFork, Table};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::proof::Conclusion;
 use twinrun_proto::version::Versions;
@@ -88,10 +88,6 @@ impl Store for Book {
             self.rows.range::<[u8], _>((Bound::Included(keys.start), Bound::Excluded(keys.end)));
         let rows = rows.take(limit).map(|(key, value)| (key.clone(), value.clone()));
         Ok(rows.map(|(key, value)| Row { table: Table::Metadata, key, value }).collect())
-    }
-
-    fn visit_state(&mut self, _: usize, _: &mut VisitRow) -> Result<bool, Damaged> {
-        Ok(false)
     }
 
     fn ranges(&mut self, _: Table, _: &[Range<Bytes>], _: usize) -> Result<RangeRows, Damaged> {

@@ -229,6 +229,8 @@ fn judge(env: &Env, call: &Invocation, queues: &Queues, budget: &Budget) -> Verd
     let has_paused = !queues.view.paused_handlers.is_empty();
     let refusal = if env.is_disk_full {
         disk_is_full(env)
+    } else if env.is_memory_full && !request.is_query() && !request.is_deletion() {
+        Reply::Overloaded
     } else if has_paused && queues.view.is_paused(request.entity(), request.handler()) {
         handler_is_paused()
     } else if is_stuck && !budget.has_room_aside(STUCK_CALLS, ahead, size) {

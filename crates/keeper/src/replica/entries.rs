@@ -1,5 +1,7 @@
 //! How an entry of the log reaches the state machine.
 
+use std::borrow::Cow;
+
 use twinrun_proto::disk::{Damaged, LogEntry, LogId};
 use twinrun_proto::{Seal, limits};
 use twinrun_replication::entry;
@@ -18,24 +20,32 @@ pub fn parse(logged: &LogEntry) -> Result<entry::Parts<'_>, Damaged> {
     entry::parse(logged).ok_or_else(|| Damaged(format!("log entry {} is malformed", logged.index)))
 }
 
-/// Gives the state machine the agreement in an entry's header, and then its payload.
+/// Gives the state machine the agreement in an entry's header, and then its payload. It may wait for the disk.
 pub fn apply<'a>(
     state: &'a mut ShardState,
     id: LogId,
     parts: entry::Parts,
     is_leader: bool,
 ) -> Result<&'a Applied, Damaged> {
-    let entry::Parts { header, mut payload, seal } = parts;
-    let mut blank = Vec::new();
+    let (seal, payload) = (parts.seal, take_agreement(state, parts)?);
+    state.apply((id, seal), &payload, is_leader)
+}
+
+/// Returns the payload.
+fn take_agreement<'a>(
+    state: &mut ShardState,
+    entry::Parts { header, payload, .. }: entry::Parts<'a>,
+) -> Result<Cow<'a, [u8]>, Damaged> {
     if let Some(header) = header {
         header.agreement.map(|agreement| state.agree(agreement)).transpose()?;
         // To the state machine, an empty payload would be an entry of the first release.
         if payload.is_empty() {
+            let mut blank = Vec::new();
             Entry::default().encode_into(&mut blank);
-            payload = &blank;
+            return Ok(blank.into());
         }
     }
-    state.apply((id, seal), payload, is_leader)
+    Ok(payload.into())
 }
 
 impl Replica {
@@ -56,7 +66,7 @@ impl Replica {
         let entries = entries.unwrap_or_default();
         let unfetched = entries.iter().filter(|_| self.leader.is_none());
         let payloads = unfetched.filter_map(|it| Some((it.index, entry::parse(it)?.payload)));
-        self.state.lookahead.fetch(&mut self.state.tables, payloads)?;
+        self.state.lookahead.fetch(&mut self.state.tables, from - 1, payloads)?;
         for logged in &entries {
             if self.awaits_keys() {
                 break;
@@ -70,7 +80,8 @@ impl Replica {
                 break;
             }
             match parts.and_then(|parts| self.apply(entry::id(logged), parts)) {
-                Ok(count) => voided += count,
+                Ok(Some(count)) => voided += count,
+                Ok(None) => break,
                 // An entry is hashed once, as it arrives, and may have been damaged in memory since.
                 Err(_) if !entry::is_sealed(shard, logged) => {
                     damaged = Some(logged.index);
@@ -86,21 +97,24 @@ impl Replica {
         Ok(voided)
     }
 
-    fn apply(&mut self, id: LogId, parts: entry::Parts) -> Result<u64, Damaged> {
-        let applied = apply(&mut self.state, id, parts, self.replicator.is_leader())?;
+    /// Returns how many items were void, unless the entry must wait for a state.
+    fn apply(&mut self, id: LogId, parts: entry::Parts) -> Result<Option<u64>, Damaged> {
+        let (seal, payload) = (parts.seal, take_agreement(&mut self.state, parts)?);
+        let applied = self.state.try_apply((id, seal), &payload, self.replicator.is_leader())?;
+        let Some(applied) = applied else { return Ok(None) };
         let (total, voided) = (total(applied), applied.voided);
         self.replicator.note_applied(id, total);
         self.replicator.note_committed(self.state.head().index());
-        Ok(voided)
+        Ok(Some(voided))
     }
 
     pub(super) fn has_entries_to_apply(&self) -> bool {
         self.can_apply() && self.state.applied() < self.replicator.log().last().index
     }
 
-    /// Whether the next entry waits for the store to fetch its keys. A leader's never does.
+    /// Whether the next entry waits for the store to fetch its keys or its states.
     pub(super) fn awaits_keys(&self) -> bool {
-        self.leader.is_none() && self.state.lookahead.holds_back(self.state.applied() + 1)
+        self.state.lookahead.holds_back(self.state.applied() + 1)
     }
 
     pub(super) fn can_apply(&self) -> bool {

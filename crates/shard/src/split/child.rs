@@ -43,6 +43,7 @@ pub(super) fn inherit(
     rows: Vec<(Table, Bytes, Option<Bytes>)>,
 ) -> Result<(), Damaged> {
     if inherits_from(cx, parent)? {
+        cx.tables.require(rows.iter().map(|(table, key, _)| (*table, &key[..])))?;
         for (table, key, value) in rows {
             if !shared::inherit(cx, table, &key, value.as_deref())? {
                 cx.tables.put_raw(table, &key, value.as_deref())?;

@@ -104,6 +104,7 @@ pub(super) fn clearing_step(cx: &mut Context, outbox: &mut Outbox, step: Step) -
         (Step::List(rows), Some(Inheritance::Clearing { listed, .. })) => {
             // A salvage has cleared the book already, and the sends forwarded since must stay.
             let keeps_book = cx.tables.size_of(&SalvageKey)? > 0;
+            cx.tables.require(rows.iter().map(|it| (it.table, &it.key[..])))?;
             for Listed { table, key, value } in rows {
                 listed.add_sealed(table, &key, value);
                 if table != Table::Metadata || !keeps_book {
@@ -148,6 +149,7 @@ fn delete_if_inherited(cx: &mut Context, table: Table, key: &[u8]) -> Result<(),
 
 fn prune(cx: &mut Context, rows: Vec<(Table, Bytes)>) -> Result<(), Damaged> {
     let owned = cx.layout().owned;
+    cx.tables.require(rows.iter().map(|(table, key)| (*table, &key[..])))?;
     for (table, key) in rows {
         let value = cx.tables.get_raw(table, &key)?;
         let home = Home::of(table, &key, value.as_deref(), cx.entry.shape.shards)?;

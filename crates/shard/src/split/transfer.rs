@@ -30,6 +30,7 @@ pub fn ship(
     moving: SlotRange,
 ) -> Result<(), Damaged> {
     let (mut rows, mut bytes, roots) = (Vec::new(), 0, cx.entry.shape.shards);
+    cx.tables.require(keys.iter().map(|(table, key)| (*table, &key[..])))?;
     for (table, key) in keys {
         let value = cx.tables.get_raw(table, &key)?;
         if Home::of(table, &key, value.as_deref(), roots)?.goes_with(moving) {

@@ -93,7 +93,8 @@ impl Tables {
                 ids.push(self.without_date(&ids[at]));
             }
         }
-        Ok(self.store.fetch(&Vec::from_iter(ids.iter().map(|id| (id.table(), id.key())))))
+        let keys = Vec::from_iter(ids.iter().map(|id| (id.table(), id.key())));
+        Ok(self.store.fetch(&keys, &Default::default()))
     }
 
     /// Brings these keys' rows into the processor's cache together.

@@ -1,5 +1,6 @@
 //! A shard's rows: a store that holds only what two replicas agree on, and an overlay above it.
 
+mod cold;
 mod conclusions;
 mod expiry;
 mod ordered;
@@ -22,6 +23,7 @@ use twinrun_proto::fault::Faults;
 use twinrun_proto::shared::SharedTable;
 use twinrun_proto::{Entity, InvocationId, Seal, codec};
 
+pub use self::cold::{AwaitingStates, Missed};
 use self::expiry::DatedChanges;
 pub use self::expiry::due_buckets;
 use self::ordered::RangeCopy;
@@ -113,6 +115,8 @@ pub struct Tables {
     shared: Option<SharedTable>,
     /// `None` until the store has been asked.
     may_have_locks: Option<bool>,
+    /// `None` while reads may wait for the disk.
+    pub(crate) missed: Option<Missed>,
     faults: Faults,
     /// Earlier records, kept only while the `stale_state` fault needs them.
     earlier: Map<Entity, Bytes>,
@@ -136,6 +140,7 @@ impl Tables {
             dated_changes: DatedChanges::new(),
             shared: None,
             may_have_locks: None,
+            missed: None,
             faults,
             earlier: Map::default(),
         }
@@ -169,10 +174,12 @@ impl Tables {
         self.stored_sum = sum;
     }
 
-    /// Forgets the changes of entries after `index`, which left the rows with this sum.
+    /// Forgets the changes of entries after `index`, which left the rows with this sum. The last of those
+    /// may have been applied only in part.
     pub(crate) fn roll_back(&mut self, index: u64, sum: Sum) {
         self.overlay.roll_back(index);
         self.subtotal.roll_back(index);
+        self.dated_changes = DatedChanges::new();
         (self.sum, self.layout, self.key_window) = (sum, None, None);
         self.shared = None;
     }
@@ -600,6 +607,9 @@ impl Tables {
         Ok(look(match self.overlay.get(table, key) {
             Some(value) => value,
             None => {
+                if table == Table::State {
+                    self.require_state(key)?;
+                }
                 stored = self.store.read(table, key)?;
                 stored.as_deref()
             }

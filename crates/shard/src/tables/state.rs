@@ -2,8 +2,10 @@
 //!
 //! A row that release 0.1 wrote ends after the record, and so has no history yet.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use twinrun_proto::disk::{Damaged, Table};
+use twinrun_proto::disk::{Damaged, Table, visit_all};
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::request::{Record, RecordRef};
 use twinrun_proto::{Entity, Seal};
@@ -51,18 +53,18 @@ impl Tables {
         self.with_state_row(self.locate(entity), |row| row.is_some_and(|it| it.record.is_deleted()))
     }
 
-    /// Each with its record's version and seal. It reads every agreed state row.
+    /// Each with its record's version and seal. It waits for a pass over every agreed state row.
     pub fn deleted_entities(&mut self) -> Result<Vec<(Entity, u64, Seal)>, Damaged> {
-        let (mut deleted, mut part) = (Vec::new(), 0);
-        while self.store.visit_state(part, &mut |name, row| {
-            if let Some(record) = in_place::record(&mut Cursor(row)).filter(|it| it.is_deleted())
-                && let Ok(name) = str::from_utf8(name)
+        let (mut deleted, is_deleted) = (Vec::new(), |_, _: &[u8], row: &[u8]| {
+            in_place::record(&mut Cursor(row)).is_some_and(|it| it.is_deleted())
+        });
+        visit_all(self.store.scan_picked(&[Table::State], Arc::new(is_deleted)), |row| {
+            if let Some(record) = in_place::record(&mut Cursor(&row.value))
+                && let Ok(name) = str::from_utf8(&row.key)
             {
                 deleted.push((Entity::decoded(name), record.version, record.seal));
             }
-        })? {
-            part += 1;
-        }
+        })?;
         Ok(deleted)
     }
 

@@ -21,6 +21,9 @@ const RECENT_BYTES_MAX: usize = if cfg!(test) { 200 } else { 4 << 20 };
 /// How many rows one call of [`Book::evict`] looks at.
 const EVICTED_ROWS_MAX: usize = if cfg!(test) { 4 } else { 256 };
 
+/// What a settled row takes beside its key and value, in nodes that are about two thirds full.
+const OVERHEAD_BYTES: usize = 96;
+
 type OwnedKey = SmallVec<[u8; 24]>;
 
 #[derive(Default)]
@@ -38,6 +41,8 @@ struct Settled {
     rows: BTreeMap<OwnedKey, (u64, Box<[u8]>)>,
     /// One for each row. Most searches are for a row that is not there, and need not go down the tree.
     hashes: HashTable<u64>,
+    /// Of the keys and values.
+    row_bytes: usize,
 }
 
 struct Recent {
@@ -50,6 +55,10 @@ impl Book {
     /// Adds a row that is on disk already.
     pub fn load(&mut self, key: Key, value: &[u8]) {
         self.settled.insert(Recent::new(key, value));
+    }
+
+    pub fn memory(&self) -> usize {
+        self.recent_bytes + self.settled.row_bytes + self.settled.rows.len() * OVERHEAD_BYTES
     }
 
     pub fn get(&self, key: Key) -> Option<&[u8]> {
@@ -136,15 +145,23 @@ impl Settled {
     }
 
     fn insert(&mut self, Recent { hash, key, value }: Recent) {
-        if self.rows.insert(key, (hash, value.into())).is_none() {
-            self.hashes.insert_unique(hash, hash, |hash| *hash);
+        let key_bytes = key.len();
+        self.row_bytes += key_bytes + value.len();
+        match self.rows.insert(key, (hash, value.into())) {
+            Some((_, replaced)) => self.row_bytes -= key_bytes + replaced.len(),
+            None => _ = self.hashes.insert_unique(hash, hash, |hash| *hash),
         }
     }
 
     /// Returns whether there was such a row.
     fn remove(&mut self, key: Key) -> bool {
-        let hash = self.hashes.find_entry(key.hash, |hash| *hash == key.hash).ok();
-        hash.filter(|_| self.rows.remove(key.bytes).is_some()).map(|it| it.remove()).is_some()
+        let Ok(hash) = self.hashes.find_entry(key.hash, |hash| *hash == key.hash) else {
+            return false;
+        };
+        let Some((_, value)) = self.rows.remove(key.bytes) else { return false };
+        self.row_bytes -= key.bytes.len() + value.len();
+        hash.remove();
+        true
     }
 }
 

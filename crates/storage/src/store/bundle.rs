@@ -34,7 +34,7 @@ const STORED_BLOCK_BYTES: u64 = if cfg!(test) { 128 } else { 4 << 10 };
 /// How to tell which runs may hold a key. A run's footer holds its own, so the order is fixed.
 #[derive(Serialize, Deserialize)]
 pub enum Guide {
-    /// The table is resident, and its runs are never searched. Or the cache has no room for a guide.
+    /// The run is of the book, or holds states and is older than format 8. Or the cache has no room for a guide.
     None,
     /// Never written. It keeps the stored numbers of the variants that follow.
     Unused,
@@ -215,6 +215,11 @@ impl Bundle {
     pub fn has_after(&self, run: usize, key: Key) -> bool {
         let mut later = self.runs_of(key.hash).into_iter().filter(|it| *it > run);
         later.any(|it| matches!(self.runs[it].get(key), Ok(Some(_))))
+    }
+
+    /// False if its locator in memory rules the hash out.
+    pub fn may_have(&self, hash: u64) -> bool {
+        self.locator().is_none_or(|locator| !locator.runs_of(hash).is_empty())
     }
 
     pub fn warm(&self, hashes: &[u64]) {

@@ -1,16 +1,19 @@
 //! Looks keys up before the lane needs them, and on other threads if that takes the disk.
 //!
-//! Only a key's absence is remembered. A row that exists is read again, from the page cache.
+//! A state goes into its cache. Of another key only its absence is remembered, and a row that exists is read
+//! again, from the page cache.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::{io, mem};
 
 use hashbrown::HashTable;
 use smallvec::SmallVec;
-use twinrun_proto::disk::{Key, Table};
+use twinrun_proto::disk::{Key, Pin, Table};
 
 use super::layers::{Layer, Layers};
+use super::state_cache::StateCache;
 use crate::Wake;
 use crate::threads::Worker;
 
@@ -26,6 +29,8 @@ struct Lookup {
     bytes: SmallVec<[u8; 24]>,
     ticket: u64,
     is_absent: bool,
+    /// Of a state that exists.
+    value: Option<Vec<u8>>,
 }
 
 struct Batch {
@@ -43,13 +48,21 @@ pub struct Fetches {
     /// The keys that were fetched and have not been written since, and an older generation of them.
     known: [HashTable<Lookup>; 2],
     started: u64,
-    ended: u64,
+    /// For each batch that has not ended. A state that left the cache meanwhile could be older in its result.
+    pins: VecDeque<Pin>,
     replies: (Sender<Vec<Lookup>>, Receiver<Vec<Lookup>>),
 }
 
 impl Lookup {
     fn new(table: Table, Key { hash, bytes }: Key, ticket: u64) -> Self {
-        Self { table, hash, bytes: SmallVec::from_slice(bytes), ticket, is_absent: false }
+        Self {
+            table,
+            hash,
+            bytes: SmallVec::from_slice(bytes),
+            ticket,
+            is_absent: false,
+            value: None,
+        }
     }
 
     fn key(&self) -> Key<'_> {
@@ -80,9 +93,14 @@ fn read_together(mut batches: Vec<Batch>) {
         batch.for_each(|layers, it| Layer::prefetch(layers, it.table, it.key()));
     }
     for mut batch in batches {
-        // After an error, the lane reads the key itself and meets the damage.
-        batch.for_each(|layers, it| {
-            it.is_absent = Layer::find(layers, it.table, it.key()) == Ok(None)
+        let store = batch.layers.clone();
+        batch.for_each(|layers, it| match Layer::find(layers, it.table, it.key()) {
+            Ok(None) => it.is_absent = true,
+            Ok(value) => it.value = value.filter(|_| it.table == Table::State),
+            // The lane would ask for a state again and again.
+            Err(damage) if it.table == Table::State => store.report(damage),
+            // It reads any other key itself, and meets the damage.
+            Err(_) => {}
         });
         if batch.reply.send(batch.lookups).is_ok() {
             (batch.wake)();
@@ -102,19 +120,24 @@ impl Batch {
 
 impl Fetches {
     pub fn new() -> Self {
-        Self { known: Default::default(), started: 0, ended: 0, replies: channel() }
+        Self { known: Default::default(), started: 0, pins: VecDeque::new(), replies: channel() }
     }
 
     /// Every change to `keys` so far must be in `layers`. Returns the ticket.
     pub fn start<'a>(
         &mut self,
         keys: impl Iterator<Item = (Table, Key<'a>)>,
+        pin: &Pin,
         layers: &Arc<Layers>,
         Readers(readers): &Readers,
         wake: &Wake,
     ) -> u64 {
         let mut lookups = Vec::new();
         for (table, key) in keys {
+            if table == Table::State {
+                lookups.push(Lookup::new(table, key, self.started + 1));
+                continue;
+            }
             self.forget(table, key);
             if self.known[0].len() >= REMEMBERED_KEYS {
                 self.known[1] = mem::take(&mut self.known[0]);
@@ -128,6 +151,7 @@ impl Fetches {
         }
         if !lookups.is_empty() {
             self.started += 1;
+            self.pins.push_back(pin.clone());
             let reader = &readers[usize::from(layers.shard.0) % READERS];
             let (layers, reply, wake) = (layers.clone(), self.replies.0.clone(), wake.clone());
             reader.send(Batch { lookups, layers, reply, wake });
@@ -136,12 +160,18 @@ impl Fetches {
     }
 
     /// Takes in what the reader has found, and returns the highest ticket that has ended.
-    pub fn poll(&mut self) -> u64 {
-        while self.ended < self.started
+    pub fn poll(&mut self, states: &mut StateCache) -> u64 {
+        while !self.pins.is_empty()
             && let Ok(lookups) = self.replies.1.try_recv()
         {
-            self.ended += 1;
+            self.pins.pop_front();
             for found in lookups {
+                if found.table == Table::State {
+                    if found.is_absent || found.value.is_some() {
+                        states.admit(found.key(), found.value.as_deref());
+                    }
+                    continue;
+                }
                 // If the key was written and fetched again meanwhile, this result is stale.
                 let is_same = |it: &Lookup| {
                     it.ticket == found.ticket && Lookup::is_of(found.table, found.key())(it)
@@ -153,7 +183,7 @@ impl Fetches {
                 }
             }
         }
-        self.ended
+        self.started - self.pins.len() as u64
     }
 
     #[inline]

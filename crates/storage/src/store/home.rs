@@ -19,6 +19,7 @@ use super::merge::Source;
 use super::recycler::Recycler;
 use super::run::{self, Run, RunFile, RunInfo};
 use super::tables::Tables;
+use crate::budget::Share;
 use crate::damage;
 use crate::directory::{FORMAT, OLDEST_FORMAT, numbered_file, numbered_files};
 use crate::frame::{self, FramePosition};
@@ -81,19 +82,22 @@ pub struct Loaded {
     pub layers: Arc<Layers>,
     pub tables: Tables,
     pub head: Option<Bytes>,
+    /// `None` if nothing was loaded.
+    pub share: Option<Share>,
 }
 
 impl Loaded {
     pub fn empty(shard: ShardId) -> Self {
         let hasher = Hasher { seed: rand::random() };
         let layers = Arc::new(Layers::new(shard, hasher, Default::default()));
-        Self { layers, tables: Tables::new(hasher), head: None }
+        Self { layers, tables: Tables::new(hasher), head: None, share: None }
     }
 
     fn of(layers: Layers, head: Option<Bytes>, cache: &IndexCache) -> Result<Self, Damaged> {
         let layers = Arc::new(layers);
         cache.track(&layers);
-        Ok(Self { tables: Tables::load(&layers)?, layers, head })
+        let mut share = Share::of(&cache.budget);
+        Ok(Self { tables: Tables::load(&layers, &mut share)?, layers, head, share: Some(share) })
     }
 }
 

@@ -1,4 +1,4 @@
-//! Bounds the memory that finding IDs and history pages takes.
+//! Bounds the memory that finding IDs, history pages and cold states takes.
 //!
 //! Nearly every lookup is for a new, random ID, so there is no hot part of an index to keep. A cache
 //! that held half of each locator would send half of all lookups to the disk. This one holds all of
@@ -19,6 +19,7 @@ use twinrun_proto::disk::Table;
 use super::bundle::{Bundle, Footprint, SPILLED_PRECISION_MIN};
 use super::layers::{Layers, has_locators};
 use super::locator::PREFIX_BITS_MAX;
+use crate::budget::Budget;
 
 /// Writing or loading a run holds its whole locator twice over, which is a tenth of the run's size.
 /// So merges stop at a size for which that is half of the cache.
@@ -39,6 +40,8 @@ pub fn note_vain_read() {
 
 pub struct IndexCache {
     bytes: u64,
+    /// It is told how much of that is in use.
+    pub budget: Arc<Budget>,
     precision: AtomicU32,
     stores: Mutex<Vec<Weak<Layers>>>,
     loading: Mutex<()>,
@@ -46,9 +49,20 @@ pub struct IndexCache {
 
 impl IndexCache {
     /// `stored` describes the runs that are about to be loaded.
-    pub fn new(bytes: u64, stored: &[Footprint]) -> Self {
-        let precision = precision_within(bytes, stored).into();
-        Self { bytes, precision, stores: Mutex::default(), loading: Mutex::default() }
+    pub fn new(bytes: u64, budget: Arc<Budget>, stored: &[Footprint]) -> Self {
+        let (precision, stores, loading) = Default::default();
+        let this = Self { bytes, budget, precision, stores, loading };
+        this.choose_precision(stored);
+        this
+    }
+
+    fn choose_precision(&self, footprints: &[Footprint]) -> u32 {
+        let precision = precision_within(self.bytes, footprints);
+        self.precision.store(precision, Relaxed);
+        self.budget
+            .locators
+            .store(footprints.iter().map(|it| it.bytes_at(precision)).sum(), Relaxed);
+        precision
     }
 
     pub fn track(&self, layers: &Arc<Layers>) {
@@ -79,8 +93,7 @@ impl IndexCache {
         let tables = || stores.iter().flat_map(|store| searched().map(move |it| (store, it)));
         let bundles = tables().flat_map(|(store, table)| store.bundles(table));
         let footprints: Vec<_> = bundles.map(|bundle| bundle.footprint()).collect();
-        let precision = precision_within(self.bytes, &footprints);
-        self.precision.store(precision, Relaxed);
+        let precision = self.choose_precision(&footprints);
         for (store, table) in tables() {
             for bundle in store.bundles(table) {
                 if let Some(coarser) = bundle.coarsened(precision) {

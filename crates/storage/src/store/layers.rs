@@ -22,14 +22,15 @@ const RARE_VAIN_READS: f64 = 1.0 / 256.0;
 
 pub type PerTable<T> = [T; Table::ALL.len()];
 
-/// Whether all of a table's rows are also in memory, so that its runs are never searched.
+/// Whether a table's rows change all the time. Its changed rows are also in memory, so that its changes
+/// are never searched, and it is merged whole when it is stale.
 pub fn is_resident(table: Table) -> bool {
     matches!(table, Table::State | Table::Metadata)
 }
 
 /// Whether a table's runs are searched by hash, within the index cache.
 pub fn has_locators(table: Table) -> bool {
-    !is_resident(table) && !table.is_ordered()
+    table != Table::Metadata && !table.is_ordered()
 }
 
 /// A set of changes to one table.
@@ -85,7 +86,8 @@ impl Layer {
         let date = table.date_of(key.bytes);
         let has_date =
             move |it: &&Self| date.zip(it.dates()).is_none_or(|(one, all)| all.contain(one));
-        layers.iter().rev().filter(has_date)
+        let is_searchable = move |it: &&Self| !is_resident(table) || matches!(it, Self::Saved(_));
+        layers.iter().rev().filter(is_searchable).filter(has_date)
     }
 
     #[inline]
@@ -120,8 +122,9 @@ pub struct Layers {
     /// The file of each run that has been among them, until it has left the folder.
     files: Mutex<BTreeMap<u64, Weak<()>>>,
     pub frozen_bytes: AtomicUsize,
-    /// Of the keys and values of the live state rows, when a table was last frozen.
+    /// Of the keys and values of the live state rows, as the lane last counted or estimated them.
     pub state_bytes: AtomicU64,
+    pub has_cold_states: AtomicBool,
     pub is_saving: AtomicBool,
     /// Set when the lane has dropped the store, so that no more is written for it.
     pub is_abandoned: AtomicBool,
@@ -147,6 +150,7 @@ impl Layers {
             files: Mutex::default(),
             frozen_bytes: AtomicUsize::new(0),
             state_bytes: AtomicU64::new(0),
+            has_cold_states: AtomicBool::new(false),
             is_saving: AtomicBool::new(false),
             is_abandoned: AtomicBool::new(false),
             is_unwanted: Mutex::default(),
@@ -271,6 +275,18 @@ impl Layers {
             Layer::Frozen(changes) => changes.get(key).is_none(),
             Layer::Saved(bundle) => bundle.is_seen_to_lack(key),
         })
+    }
+
+    /// Whether the locators alone show that no run has this state.
+    pub fn rules_out_state(&self, hash: u64) -> bool {
+        let may_have = |layer: &Layer| matches!(layer, Layer::Saved(it) if it.may_have(hash));
+        !self.tables[Table::State as usize].lock().iter().any(may_have)
+    }
+
+    /// How many of a table's lists of changes are not yet in runs.
+    pub fn frozen(&self, table: Table) -> usize {
+        let layers = self.tables[table as usize].lock();
+        layers.iter().rev().take_while(|layer| matches!(layer, Layer::Frozen(_))).count()
     }
 
     /// See [`Store::reads_often`](twinrun_proto::disk::Store::reads_often).

@@ -48,6 +48,14 @@ impl Source {
         }
     }
 
+    /// At least the size of its keys and values.
+    pub fn row_bytes(&self) -> u64 {
+        match self {
+            Self::Frozen(changes) => changes.bytes() as u64,
+            Self::Run(run) => run.trailer.row_bytes,
+        }
+    }
+
     fn blocks(&self, hasher: Hasher, ahead_bytes: u64) -> Blocks<'_> {
         match self {
             Self::Frozen(changes) => match changes.sorted_blocks(hasher) {

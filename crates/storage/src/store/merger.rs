@@ -36,6 +36,9 @@ const STORED_PER_LIVE: Range<f64> = 1.7..2.5;
 /// Bounds the room that one merge needs, and the size of a footer.
 const MERGE_BYTES_MAX: u64 = 32 << 30;
 
+/// Older runs of states have no locators, and are merged into one that has.
+const FORMAT_OF_STATE_LOCATORS: u32 = 8;
+
 /// Merged runs may cost a new ID this many reads beside that of a locator on the disk. A block costs
 /// several times the processor time of that locator's page, as it must be decompressed and searched.
 const VAIN_READS_MAX: f64 = if cfg!(test) { 1.0 } else { 1.0 / 16.0 };
@@ -307,9 +310,11 @@ impl Merger {
         let start = if is_stale(layers, table, settled) && fits(sizes.iter().sum()) {
             Some(0)
         } else {
-            let is_within_cache =
-                |bytes| !has_locators(table) || bytes <= self.cache.merged_bytes_max();
-            let is_searched_often = matches!(table, Table::Ids | Table::DatedIds | Table::Ordered);
+            let is_within_cache = |bytes| {
+                is_resident(table) || table.is_ordered() || bytes <= self.cache.merged_bytes_max()
+            };
+            let is_searched_often = matches!(table, Table::Ids | Table::DatedIds | Table::Ordered)
+                || table == Table::State && layers.has_cold_states.load(Ordering::Relaxed);
             first_of_full_tier(&sizes, is_searched_often, |it| is_within_cache(it) && fits(it))
         };
         let full_bundle =
@@ -319,10 +324,17 @@ impl Merger {
 }
 
 fn is_stale(layers: &Layers, table: Table, bundles: &[Arc<Bundle>]) -> bool {
+    // What was live when it was last rewritten.
+    let oldest = bundles.first().map_or(0, |oldest| oldest.row_bytes());
+    let is_unlocated = |it: &Arc<Bundle>| it.runs[0].trailer.format < FORMAT_OF_STATE_LOCATORS;
     let live = match table {
+        Table::State if bundles.iter().any(is_unlocated) => return true,
+        // An estimate that stayed too low would have it rewritten again and again.
+        Table::State if layers.has_cold_states.load(Ordering::Relaxed) => {
+            layers.state_bytes.load(Ordering::Relaxed).max(oldest)
+        }
         Table::State => layers.state_bytes.load(Ordering::Relaxed),
-        // What was live when it was last rewritten.
-        Table::Metadata | Table::Ordered => bundles.first().map_or(0, |oldest| oldest.row_bytes()),
+        Table::Metadata | Table::Ordered => oldest,
         Table::Ids | Table::History | Table::DatedIds => return false,
     };
     let stored: u64 = bundles.iter().map(|bundle| bundle.row_bytes()).sum();

@@ -4,13 +4,14 @@
 //! makes it a layer, which is all that a checkpoint or a scan needs from the lane. The saver then
 //! writes it as a run, and the mergers combine runs. The replicated log is the only write-ahead log.
 //!
-//! State and book rows are also held in memory, so their runs are only ever read in sequence. IDs
-//! are looked up in their runs, and a locator says in which. It is in memory while there is room.
+//! Book rows are also held in memory, and so are as many states as there is room for. IDs and the other
+//! states are looked up in their runs, and a locator says in which. It is in memory while there is room.
 
 mod background;
 mod bits;
 mod book;
 mod bundle;
+mod cache_upkeep;
 mod changes;
 mod dates;
 mod disk_locator;
@@ -19,6 +20,7 @@ mod fork;
 mod home;
 mod index_cache;
 mod layers;
+mod live_states;
 mod locator;
 mod merge;
 mod merger;
@@ -34,6 +36,7 @@ mod run_writer;
 mod saver;
 mod scan;
 mod shard_store;
+mod state_cache;
 mod tables;
 mod tournament;
 
@@ -60,6 +63,7 @@ use self::ordered::RangeReaders;
 use self::recycler::Recycler;
 use self::saver::{Job, Saver};
 pub use self::shard_store::ShardStore;
+use crate::budget::Budget;
 use crate::threads::{Starter, Worker, give_way, map_parallel};
 use crate::volume::{self, Volume};
 
@@ -93,7 +97,12 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn read(dir: PathBuf, volume: &Arc<Volume>, cache_bytes: u64) -> io::Result<Self> {
+    pub fn read(
+        dir: PathBuf,
+        volume: &Arc<Volume>,
+        budget: Budget,
+        cache_bytes: u64,
+    ) -> io::Result<Self> {
         volume::sync_folder(&dir)?;
         let recycler = Arc::new(Recycler::open(&dir, volume)?);
         let read = map_parallel(shards_in(&dir)?, LOADERS, |shard| {
@@ -106,7 +115,7 @@ impl Checkpoints {
             homes.iter_mut().for_each(|(_, home)| home.forget_disk_locator());
         }
         let stored: Vec<_> = homes.iter().flat_map(|(_, home)| home.footprints()).collect();
-        let cache = Arc::new(IndexCache::new(cache_bytes, &stored));
+        let cache = Arc::new(IndexCache::new(cache_bytes, budget.into(), &stored));
         let recovered = map_parallel(homes, LOADERS, |(shard, home)| {
             ((shard, Some(home.load(&cache))), (shard, home))
         });

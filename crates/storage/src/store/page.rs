@@ -16,24 +16,51 @@ use super::row::{self, Decoded};
 const INLINE_BYTES_MAX: usize = 256;
 /// Set in a slot whose packed value is a position in `large`.
 const LARGE: u32 = 1 << 31;
+/// Set in a slot whose row is known not to exist. Its packed value is empty.
+const ABSENT: u32 = 1 << 30;
+/// This leaves a slot's three lowest bits for its row's [`Marks`].
 const CELL_STEP: usize = 8;
+const OFFSET: u32 = ABSENT - CELL_STEP as u32;
+const USED: u32 = 4;
+const GENERATION: u32 = 3;
 /// Ends a list of free cells.
 const NO_CELL: u32 = u32::MAX;
 const GROWTH_BYTES_MIN: usize = 1024;
 
+/// What [the cache](super::state_cache) remembers of each row.
+#[derive(Clone, Copy, Default)]
+pub struct Marks {
+    pub is_used: bool,
+    /// Below 4. It is 0 for a row that is known to be saved.
+    pub generation: u8,
+}
+
+impl Marks {
+    fn of(slot: u32) -> Self {
+        Self { is_used: slot & USED != 0, generation: (slot & GENERATION) as u8 }
+    }
+
+    #[inline]
+    fn bits(self) -> u32 {
+        u32::from(self.is_used) * USED + u32::from(self.generation)
+    }
+}
+
 /// A value as it is held. `Large` is shared, not copied, when a page splits.
 #[derive(Clone, Copy)]
 pub enum Value<'a> {
+    Absent,
     Small(&'a [u8]),
     Large(&'a Bytes),
 }
 
 impl<'a> Value<'a> {
     #[inline]
-    pub fn bytes(self) -> &'a [u8] {
+    pub fn bytes(self) -> Option<&'a [u8]> {
         match self {
-            Self::Small(value) => value,
-            Self::Large(value) => value,
+            Self::Absent => None,
+            Self::Small(value) => Some(value),
+            Self::Large(value) => Some(value),
         }
     }
 }
@@ -66,14 +93,22 @@ impl Page {
         self.packed.len() - self.garbage
     }
 
+    /// `Some(None)` is a row that is known to be absent.
     #[inline]
-    pub fn get(&self, key: Key) -> Option<&[u8]> {
+    pub fn get(&self, key: Key) -> Option<Option<&[u8]>> {
         // The search has decoded the row that it finds, so this keeps the result.
         let mut found = None;
         let slot = self.slots.find(slot_hash(key.hash), |&slot| {
             found.insert(decode(&self.packed, slot)).key == key.bytes
         })?;
         Some(self.value(*slot, &found?).bytes())
+    }
+
+    /// Returns whether it holds the row.
+    #[inline]
+    pub fn mark_used(&mut self, key: Key) -> bool {
+        let slot = self.slots.find_mut(slot_hash(key.hash), holds(&self.packed, key));
+        slot.map(|slot| *slot |= USED).is_some()
     }
 
     /// The first slot that a search for `hash` would try.
@@ -85,49 +120,70 @@ impl Page {
     /// Loads the cache lines of a typical row.
     #[inline]
     pub fn warm(&self, slot: u32) {
-        let start = (slot & !LARGE) as usize;
+        let start = (slot & OFFSET) as usize;
         black_box([start, start + 63].map(|at| self.packed[at.min(self.packed.len() - 1)]));
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&[u8], Value<'_>)> {
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], Value<'_>, Marks)> {
         self.slots.iter().map(|&slot| {
             let row = decode(&self.packed, slot);
-            (row.key, self.value(slot, &row))
+            (row.key, self.value(slot, &row), Marks::of(slot))
         })
     }
 
-    /// Returns the length of the value that it replaces.
+    /// If it held the row, returns the length of the value that it had.
     #[inline]
-    pub fn put(&mut self, key: Key, value: &[u8], hasher: Hasher) -> Option<usize> {
-        let (is_large, mut replaced) = (value.len() > INLINE_BYTES_MAX, None);
-        if let Some(&slot) = self.slots.find(slot_hash(key.hash), holds(&self.packed, key)) {
-            let old = decode(&self.packed, slot);
+    pub fn put(
+        &mut self,
+        key: Key,
+        value: Option<&[u8]>,
+        marks: Marks,
+        hasher: Hasher,
+    ) -> Option<Option<usize>> {
+        let mut replaced = None;
+        if let Some(slot) = self.slots.find_mut(slot_hash(key.hash), holds(&self.packed, key)) {
+            let old = decode(&self.packed, *slot);
             let (old_bytes, old_cell) = (old.value.map_or(0, <[u8]>::len), cell(old.encoded_bytes));
-            let was_large = slot & LARGE != 0;
-            if was_large && is_large {
-                let old = &mut self.large[large_position(&old)];
-                return Some(mem::replace(old, Bytes::copy_from_slice(value)).len());
+            *slot = *slot & !(USED | GENERATION) | marks.bits();
+            match (*slot & (LARGE | ABSENT), value) {
+                (LARGE, Some(value)) if value.len() > INLINE_BYTES_MAX => {
+                    let old = &mut self.large[large_position(&old)];
+                    return Some(Some(mem::replace(old, Bytes::copy_from_slice(value)).len()));
+                }
+                (0, Some(value))
+                    if value.len() <= INLINE_BYTES_MAX
+                        && cell(row::encoded_bytes(key.bytes, value)) == old_cell =>
+                {
+                    row::overwrite(&mut self.packed[(*slot & OFFSET) as usize..], key.bytes, value);
+                    return Some(Some(old_bytes));
+                }
+                _ => replaced = self.remove(key),
             }
-            if !was_large && !is_large && cell(row::encoded_bytes(key.bytes, value)) == old_cell {
-                row::overwrite(&mut self.packed[slot as usize..], key.bytes, value);
-                return Some(old_bytes);
-            }
-            replaced = self.remove(key);
         }
-        if is_large {
-            self.insert_absent(key, Value::Large(&Bytes::copy_from_slice(value)), hasher);
-        } else {
-            self.insert_absent(key, Value::Small(value), hasher);
+        match value {
+            None => self.insert_new(key, Value::Absent, marks, hasher),
+            Some(value) if value.len() > INLINE_BYTES_MAX => {
+                self.insert_new(key, Value::Large(&Bytes::copy_from_slice(value)), marks, hasher)
+            }
+            Some(value) => self.insert_new(key, Value::Small(value), marks, hasher),
         }
         replaced
     }
 
-    pub fn insert_absent(&mut self, key: Key, value: Value, hasher: Hasher) {
-        let inline = if let Value::Small(value) = value { value } else { &[0; 4] };
+    pub fn insert_new(&mut self, key: Key, value: Value, marks: Marks, hasher: Hasher) {
+        let inline = match value {
+            Value::Absent => &[][..],
+            Value::Small(value) => value,
+            Value::Large(_) => &[0; 4],
+        };
         // Making room renumbers the large values, so it comes first.
         let offset = self.take_cell(cell(row::encoded_bytes(key.bytes, inline)));
         let room = &mut self.packed[offset as usize..];
         let slot = match value {
+            Value::Absent => {
+                row::overwrite(room, key.bytes, inline);
+                offset | ABSENT
+            }
             Value::Small(value) => {
                 row::overwrite(room, key.bytes, value);
                 offset
@@ -139,11 +195,11 @@ impl Page {
             }
         };
         let rehash = |&slot: &u32| slot_hash(hasher.key(decode(&self.packed, slot).key).hash);
-        self.slots.insert_unique(slot_hash(key.hash), slot, rehash);
+        self.slots.insert_unique(slot_hash(key.hash), slot | marks.bits(), rehash);
     }
 
     /// Returns the length of the value.
-    pub fn remove(&mut self, key: Key) -> Option<usize> {
+    fn remove(&mut self, key: Key) -> Option<Option<usize>> {
         let entry = self.slots.find_entry(slot_hash(key.hash), holds(&self.packed, key)).ok()?;
         let (slot, _) = entry.remove();
         let old = decode(&self.packed, slot);
@@ -151,21 +207,22 @@ impl Page {
         self.garbage += bytes;
         if slot & LARGE != 0 {
             // Its cell is not reused, so that the gaps in `large` count towards packing again.
-            return Some(mem::take(&mut self.large[large_position(&old)]).len());
+            return Some(Some(mem::take(&mut self.large[large_position(&old)]).len()));
         }
         let size = bytes / CELL_STEP;
         if self.free.len() <= size {
             self.free.resize(size + 1, NO_CELL);
         }
-        let next = mem::replace(&mut self.free[size], slot);
-        self.packed[slot as usize..][..4].copy_from_slice(&next.to_le_bytes());
-        length
+        let next = mem::replace(&mut self.free[size], slot & OFFSET);
+        self.packed[(slot & OFFSET) as usize..][..4].copy_from_slice(&next.to_le_bytes());
+        Some(length.filter(|_| slot & ABSENT == 0))
     }
 
     #[inline]
     fn value<'a>(&'a self, slot: u32, row: &Decoded<'a>) -> Value<'a> {
-        match slot & LARGE {
+        match slot & (LARGE | ABSENT) {
             0 => Value::Small(row.value.unwrap_or_default()),
+            ABSENT => Value::Absent,
             _ => Value::Large(&self.large[large_position(row)]),
         }
     }
@@ -180,7 +237,7 @@ impl Page {
             self.make_room(bytes);
         }
         let offset = self.packed.len();
-        assert!(offset < LARGE as usize, "a page holds under 2 GiB");
+        assert!(offset < ABSENT as usize, "a page holds under 1 GiB");
         self.packed.resize(offset + bytes, 0);
         offset as u32
     }
@@ -196,14 +253,14 @@ impl Page {
         for slot in &mut self.slots {
             let (row, offset) = (decode(&self.packed, *slot), packed.len());
             packed.extend_from_slice(
-                &self.packed[(*slot & !LARGE) as usize..][..cell(row.encoded_bytes)],
+                &self.packed[(*slot & OFFSET) as usize..][..cell(row.encoded_bytes)],
             );
             if *slot & LARGE != 0 {
                 let position = (large.len() as u32).to_le_bytes();
                 row::overwrite(&mut packed[offset..], row.key, &position);
                 large.push(mem::take(&mut self.large[large_position(&row)]));
             }
-            *slot = offset as u32 | *slot & LARGE;
+            *slot = offset as u32 | *slot & !OFFSET;
         }
         (self.packed, self.large, self.garbage) = (packed, large, 0);
         self.free.clear();
@@ -223,7 +280,7 @@ fn large_position(row: &Decoded) -> usize {
 
 #[inline(always)]
 fn decode(packed: &[u8], slot: u32) -> Decoded<'_> {
-    row::decode(&packed[(slot & !LARGE) as usize..]).expect("a slot points at a row")
+    row::decode(&packed[(slot & OFFSET) as usize..]).expect("a slot points at a row")
 }
 
 fn holds(packed: &[u8], key: Key) -> impl Fn(&u32) -> bool {
@@ -246,12 +303,11 @@ fn rows_that_keep_changing_size_are_kept_and_take_bounded_room() {
         for step in 0..100_000 {
             let name = [rng.random::<u8>()];
             let (key, value) = (hasher.key(&name), vec![step as u8; rng.random_range(0..longest)]);
-            assert_eq!(page.get(key), model.get(&name).map(Vec::as_slice));
-            let (replaced, expected) = match rng.random_ratio(1, 10) {
-                true => (page.remove(key), model.remove(&name)),
-                false => (page.put(key, &value, hasher), model.insert(name, value)),
-            };
-            assert_eq!(replaced, expected.map(|it| it.len()));
+            assert_eq!(page.get(key), model.get(&name).map(Option::as_deref));
+            let value = Some(value).filter(|_| rng.random_ratio(9, 10));
+            let marks = Marks { is_used: rng.random(), generation: rng.random_range(0..4) };
+            let replaced = page.put(key, value.as_deref(), marks, hasher);
+            assert_eq!(replaced, model.insert(name, value).map(|old| old.map(|it| it.len())));
         }
         let cells = page.slots.iter().map(|slot| cell(decode(&page.packed, *slot).encoded_bytes));
         assert_eq!((page.packed_bytes(), page.rows()), (cells.sum(), model.len()));

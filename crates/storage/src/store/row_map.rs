@@ -3,11 +3,11 @@
 //! This is extendible hashing: the top bits of a key's hash choose its page, and a full page splits
 //! in two. No call touches more than one page's rows, however many millions the map holds.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
-use twinrun_proto::disk::{Hasher, Key, VisitRow};
+use twinrun_proto::disk::{Hasher, Key};
 
-use super::page::Page;
+use super::page::{Marks, Page};
 
 /// What a `hashbrown` table of 2,048 slots holds.
 const PAGE_ROWS_MAX: usize = if cfg!(test) { 14 } else { 1792 };
@@ -16,13 +16,43 @@ const DIRECTORY_SLOTS_PER_PAGE_MAX: usize = 64;
 /// About as many cache misses as a core overlaps.
 const WARMED_TOGETHER: usize = 32;
 
+/// A row's slot, its lengths and the rest of its cell, on average.
+const OVERHEAD_BYTES: u64 = 16;
+
 pub struct RowMap {
     hasher: Hasher,
     /// The page for each value of a hash's top bits. A page's slots are adjacent.
     directory: Vec<u32>,
     pages: Vec<Page>,
-    /// Of all keys and values.
+    size: Size,
+}
+
+#[derive(Default)]
+struct Size {
+    rows: usize,
+    /// Of the keys and values of the rows that exist.
     row_bytes: usize,
+    /// Of the keys of the others.
+    absent_bytes: usize,
+}
+
+impl Size {
+    #[inline]
+    fn add(&mut self, key: &[u8], value_bytes: Option<usize>) {
+        self.rows += 1;
+        *self.of_kind(value_bytes) += key.len() + value_bytes.unwrap_or(0);
+    }
+
+    #[inline]
+    fn remove(&mut self, key: &[u8], value_bytes: Option<usize>) {
+        self.rows -= 1;
+        *self.of_kind(value_bytes) -= key.len() + value_bytes.unwrap_or(0);
+    }
+
+    #[inline]
+    fn of_kind(&mut self, value_bytes: Option<usize>) -> &mut usize {
+        if value_bytes.is_some() { &mut self.row_bytes } else { &mut self.absent_bytes }
+    }
 }
 
 impl RowMap {
@@ -31,11 +61,21 @@ impl RowMap {
         let pages = rows.div_ceil(PAGE_ROWS_MAX).next_power_of_two() as u32;
         let directory: Vec<u32> = (0..pages).collect();
         let pages = directory.iter().map(|_| Page::default()).collect();
-        Self { hasher, directory, pages, row_bytes: 0 }
+        Self { hasher, directory, pages, size: Size::default() }
     }
 
     pub fn row_bytes(&self) -> u64 {
-        self.row_bytes as u64
+        self.size.row_bytes as u64
+    }
+
+    /// The memory that so many rows take, whose keys and values have this size. Pages keep a sixteenth spare.
+    pub fn memory_for(rows: u64, bytes: u64) -> u64 {
+        bytes + bytes / 16 + rows * OVERHEAD_BYTES
+    }
+
+    pub fn memory(&self) -> u64 {
+        let Size { rows, row_bytes, absent_bytes } = self.size;
+        Self::memory_for(rows as u64, (row_bytes + absent_bytes) as u64)
     }
 
     fn slot(&self, hash: u64) -> usize {
@@ -46,9 +86,24 @@ impl RowMap {
         self.directory[self.slot(hash)] as usize
     }
 
+    /// The number of the page for this hash, and all the hashes that it is for.
+    pub fn page_around(&self, hash: u64) -> (usize, RangeInclusive<u64>) {
+        let Range { start, end } = self.slots_of_page_at(self.slot(hash));
+        let first_of = |slot: usize| ((slot as u128) << 64) / self.directory.len() as u128;
+        (self.page(hash), first_of(start) as u64..=(first_of(end) - 1) as u64)
+    }
+
+    /// `Some(None)` is a row that is known to be absent.
     #[inline]
-    pub fn get(&self, key: Key) -> Option<&[u8]> {
+    pub fn get(&self, key: Key) -> Option<Option<&[u8]>> {
         self.pages[self.page(key.hash)].get(key)
+    }
+
+    /// Returns whether it holds the row.
+    #[inline]
+    pub fn mark_used(&mut self, key: Key) -> bool {
+        let page = self.page(key.hash);
+        self.pages[page].mark_used(key)
     }
 
     /// Finding a row takes a chain of cache misses. This follows all the chains a link at a time,
@@ -69,45 +124,41 @@ impl RowMap {
         }
     }
 
-    pub fn put(&mut self, key: Key, value: &[u8]) {
+    pub fn put(&mut self, key: Key, value: Option<&[u8]>, marks: Marks) {
         let mut page = self.page(key.hash);
         if self.pages[page].rows() >= PAGE_ROWS_MAX {
             self.split(key.hash);
             page = self.page(key.hash);
         }
-        let replaced = self.pages[page].put(key, value, self.hasher);
-        self.row_bytes += key.bytes.len() + value.len();
-        self.row_bytes -= replaced.map_or(0, |bytes| key.bytes.len() + bytes);
+        if let Some(replaced) = self.pages[page].put(key, value, marks, self.hasher) {
+            self.size.remove(key.bytes, replaced);
+        }
+        self.size.add(key.bytes, value.map(<[u8]>::len));
     }
 
-    pub fn remove(&mut self, key: Key) {
-        let page = self.page(key.hash);
-        self.row_bytes -= self.pages[page].remove(key).map_or(0, |bytes| key.bytes.len() + bytes);
-    }
-
-    /// Shows `visit` the rows of one page. Returns false if there is no such page.
-    pub fn visit(&self, number: usize, visit: &mut VisitRow) -> bool {
-        let Some(page) = self.pages.get(number) else { return false };
-        page.iter().for_each(|(key, value)| visit(key, value.bytes()));
-        true
-    }
-
-    /// Drops the rows of one page that `is_unwanted` picks. Returns false if there is no such page.
+    /// Packs one page again with the rows to which `keep` gives marks. Returns false if there is no such page.
     ///
     /// A page that splits keeps its number and adds one at the end, so a pass misses no row.
-    pub fn evict(&mut self, number: usize, is_unwanted: impl Fn(&[u8], &[u8]) -> bool) -> bool {
+    pub fn sift(
+        &mut self,
+        number: usize,
+        mut keep: impl FnMut(Key, &[u8], Marks) -> Option<Marks>,
+    ) -> bool {
         let Some(page) = self.pages.get_mut(number) else { return false };
-        let (gone, kept): (Vec<_>, Vec<_>) =
-            page.iter().partition(|(key, value)| is_unwanted(key, value.bytes()));
-        if !gone.is_empty() {
-            self.row_bytes -= gone.iter().map(|(k, v)| k.len() + v.bytes().len()).sum::<usize>();
-            let bytes = page.packed_bytes() * kept.len() / page.rows();
-            let mut smaller = Page::with_capacity(kept.len(), bytes + bytes / 16);
-            for (key, value) in kept {
-                smaller.insert_absent(self.hasher.key(key), value, self.hasher);
+        let mut kept = Vec::with_capacity(page.rows());
+        for (key, value, marks) in page.iter() {
+            let key = self.hasher.key(key);
+            match keep(key, value.bytes().unwrap_or_default(), marks) {
+                Some(marks) => kept.push((key, value, marks)),
+                None => self.size.remove(key.bytes, value.bytes().map(<[u8]>::len)),
             }
-            *page = smaller;
         }
+        let bytes = page.packed_bytes() * kept.len() / page.rows().max(1);
+        let mut smaller = Page::with_capacity(kept.len(), bytes + bytes / 16);
+        for (key, value, marks) in kept {
+            smaller.insert_new(key, value, marks, self.hasher);
+        }
+        *page = smaller;
         true
     }
 
@@ -125,10 +176,10 @@ impl RowMap {
         let full = &self.pages[page];
         let half = || Page::with_capacity(full.rows() * 3 / 4, full.packed_bytes() * 17 / 32);
         let (mut low, mut high) = (half(), half());
-        for (key, value) in full.iter() {
+        for (key, value, marks) in full.iter() {
             let key = self.hasher.key(key);
             let half = if self.slot(key.hash) < middle { &mut low } else { &mut high };
-            half.insert_absent(key, value, self.hasher);
+            half.insert_new(key, value, marks, self.hasher);
         }
         self.directory[middle..slots.end].fill(self.pages.len() as u32);
         self.pages[page] = low;
@@ -147,12 +198,9 @@ impl RowMap {
 fn row_bytes_follow_puts_and_removals() {
     let hasher = Hasher { seed: rand::random() };
     let (mut map, key) = (RowMap::for_rows(hasher, 0), hasher.key(b"key"));
-    map.put(hasher.key(b"other"), b"stays");
+    map.put(hasher.key(b"other"), Some(b"stays"), Marks::default());
     for bytes in [Some(9), Some(9), Some(20), Some(1000), Some(2000), None, None, Some(0), None] {
-        match bytes {
-            Some(bytes) => map.put(key, &vec![0; bytes]),
-            None => map.remove(key),
-        }
+        map.put(key, bytes.map(|bytes| vec![0; bytes]).as_deref(), Marks::default());
         assert_eq!(map.row_bytes(), 10 + bytes.map_or(0, |bytes| 3 + bytes as u64));
     }
 }

@@ -9,7 +9,7 @@ use twinrun_proto::time::Date;
 
 use super::bundle::{Bundle, Guide};
 use super::dates::Dates;
-use super::layers::{Layer, has_locators};
+use super::layers::{Layer, has_locators, is_resident};
 use super::locator;
 use super::merge::{Source, merge};
 use super::ordered::IndexWriter;
@@ -40,9 +40,9 @@ impl RunPlan<'_> {
         let sources = Layer::sources(layers);
         let rows_max: u64 = sources.iter().map(Source::rows).sum();
         let bytes = sources.iter().map(Source::bytes).sum();
-        let prefix_bits = match self.to.urgency {
-            Urgency::Needed | Urgency::Overdue => SPILLED_PREFIX_BITS,
-            Urgency::Optional => rows_max.next_power_of_two().ilog2() + MERGED_MARGIN_BITS,
+        let prefix_bits = match self.will_be_bundled() {
+            true => SPILLED_PREFIX_BITS,
+            false => rows_max.next_power_of_two().ilog2() + MERGED_MARGIN_BITS,
         };
         let mut writer = RunWriter {
             plan: self,
@@ -63,6 +63,11 @@ impl RunPlan<'_> {
             _ => writer.add(key, value),
         })?;
         writer.finish()
+    }
+
+    /// Runs of states are not, since that would cost a store that never searches them.
+    fn will_be_bundled(&self) -> bool {
+        matches!(self.to.urgency, Urgency::Needed | Urgency::Overdue) && !is_resident(self.table)
     }
 }
 
@@ -128,10 +133,10 @@ impl RunWriter<'_> {
         if !self.block.is_empty() {
             self.end_block()?;
         }
-        let guide = match (self.locator.take(), self.plan.to.urgency) {
+        let guide = match (self.locator.take(), self.plan.will_be_bundled()) {
             (None, _) => Guide::None,
-            (Some(locator), Urgency::Needed | Urgency::Overdue) => Guide::Spilled(locator.finish()),
-            (Some(locator), Urgency::Optional) => Guide::Merged(locator.finish()),
+            (Some(locator), true) => Guide::Spilled(locator.finish()),
+            (Some(locator), false) => Guide::Merged(locator.finish()),
         };
         let footer = Footer { blocks: self.blocks[..].into(), guide };
         let trailer = Trailer { format: FORMAT, row_bytes: self.row_bytes };

@@ -161,6 +161,7 @@ impl Saver {
     fn adopt(&mut self, layers: &Arc<Layers>) {
         self.owners.insert(layers.shard, Arc::downgrade(layers));
         self.mergers.consider(layers, Table::Ids);
+        self.mergers.consider(layers, Table::State);
     }
 
     fn spill(

@@ -8,13 +8,13 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use twinrun_proto::disk::{
-    Damaged, Expiry, Hasher, Key, RangeRows, Row, RowFn, Scan, Store, StoreFork, Table, Task,
-    VisitRow,
+    Damaged, Expiry, Hasher, Key, Pin, RangeRows, Row, RowFn, Scan, Store, StoreFork, Table, Task,
 };
 use twinrun_proto::listing::FirstKeys;
 use twinrun_proto::{ShardId, Timestamp};
 
 use super::background::{Background, add_up, first_keys};
+use super::cache_upkeep::CacheUpkeep;
 use super::changes::Changes;
 use super::fetches::Fetches;
 use super::fork::Fork;
@@ -34,6 +34,7 @@ pub struct ShardStore {
     layers: Arc<Layers>,
     tables: Tables,
     fetches: Fetches,
+    upkeep: CacheUpkeep,
     /// True until the first checkpoint of a staged store.
     is_staged: bool,
     /// What the last rewrite has left to go.
@@ -44,14 +45,16 @@ pub struct ShardStore {
 
 impl ShardStore {
     pub fn open(shared: Arc<Shared>, shard: ShardId, wake: Wake) -> (Self, Option<Bytes>) {
-        let Loaded { layers, tables, head } = shared.stores.load(shard);
+        let Loaded { layers, tables, head, share } = shared.stores.load(shard);
         shared.stores.cache.track(&layers);
+        let upkeep = CacheUpkeep::new(&shared, share, &layers, &tables);
         shared.stores.queue(shard, Job::Adopt(layers.clone()));
         (
             Self {
                 layers,
                 tables,
                 fetches: Fetches::new(),
+                upkeep,
                 is_staged: false,
                 unpurged_files: Vec::new(),
                 wake,
@@ -63,13 +66,15 @@ impl ShardStore {
 
     /// `loaded` is empty, or a fork of another store.
     pub fn stage(shared: Arc<Shared>, loaded: Loaded, wake: Wake) -> Self {
-        let Loaded { layers, tables, .. } = loaded;
+        let Loaded { layers, tables, share, .. } = loaded;
         shared.stores.mark_in_use(layers.shard);
         shared.stores.cache.track(&layers);
+        let upkeep = CacheUpkeep::new(&shared, share, &layers, &tables);
         let store = Self {
             layers,
             tables,
             fetches: Fetches::new(),
+            upkeep,
             is_staged: true,
             unpurged_files: Vec::new(),
             wake,
@@ -97,7 +102,9 @@ impl ShardStore {
     }
 
     fn spill(&self, table: Table, changes: Arc<Changes>) {
-        self.layers.state_bytes.store(self.tables.state_bytes(), Ordering::Relaxed);
+        if !self.tables.states.is_cold() {
+            self.layers.state_bytes.store(self.tables.states.rows().row_bytes(), Ordering::Relaxed);
+        }
         self.layers.frozen_bytes.fetch_add(changes.bytes(), Ordering::Relaxed);
         let (layers, wake) = (self.layers.clone(), self.wake.clone());
         self.queue(Job::Spill { layers, table, changes, wake });
@@ -128,7 +135,17 @@ impl Store for ShardStore {
         Ok(match self.tables.get(table, key) {
             Some(value) => value.map(Cow::Borrowed),
             None if self.fetches.is_absent(table, key) => None,
-            None => self.layers.get(table, key)?.map(Cow::Owned),
+            None => {
+                if table == Table::State {
+                    self.shared
+                        .stores
+                        .cache
+                        .budget
+                        .unfetched_states
+                        .fetch_add(1, Ordering::Relaxed);
+                }
+                self.layers.get(table, key)?.map(Cow::Owned)
+            }
         })
     }
 
@@ -143,14 +160,43 @@ impl Store for ShardStore {
         self.layers.reads_often()
     }
 
-    fn fetch(&mut self, keys: &[(Table, Key)]) -> u64 {
-        let keys =
-            keys.iter().copied().filter(|(table, key)| self.tables.get(*table, *key).is_none());
-        self.fetches.start(keys, &self.layers, &self.shared.stores.readers, &self.wake)
+    fn has_cold_states(&self) -> bool {
+        self.tables.states.is_cold()
+    }
+
+    fn has_state(&mut self, key: Key) -> bool {
+        if self.tables.states.has(key) {
+            return true;
+        }
+        // A new entity need not wait for a reader.
+        let is_new = self.layers.rules_out_state(key.hash);
+        if is_new {
+            self.tables.states.admit(key, None);
+        }
+        // A read of a damaged store fails at once.
+        is_new || self.layers.check().is_err()
+    }
+
+    fn fetch(&mut self, keys: &[(Table, Key)], pin: &Pin) -> u64 {
+        let Self { tables, layers, shared, .. } = self;
+        let states =
+            Vec::from_iter(keys.iter().filter(|it| it.0 == Table::State).map(|it| it.1.hash));
+        if !states.is_empty() {
+            shared
+                .stores
+                .cache
+                .budget
+                .fetched_states
+                .fetch_add(states.len() as u64, Ordering::Relaxed);
+            tables.states.pin(pin, states);
+            self.upkeep.note_added(0, layers, tables);
+        }
+        let keys = keys.iter().copied().filter(|(table, key)| tables.get(*table, *key).is_none());
+        self.fetches.start(keys, pin, layers, &shared.stores.readers, &self.wake)
     }
 
     fn fetched(&mut self) -> u64 {
-        self.fetches.poll()
+        self.fetches.poll(&mut self.tables.states)
     }
 
     fn warm_for_write(&mut self, table: Table, hashes: &[u64]) {
@@ -162,19 +208,16 @@ impl Store for ShardStore {
             self.fetches.forget(table, key);
         }
         self.tables.put(table, key, value);
-        if self.tables.changed_bytes(table) >= self.shared.stores.spill_bytes {
+        if self.tables.changed_bytes(table) >= self.upkeep.spill_bytes {
             self.freeze(table);
         }
+        let bytes = key.bytes.len() + value.map_or(0, <[u8]>::len);
+        self.upkeep.note_added(bytes, &self.layers, &mut self.tables);
     }
 
     fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged> {
         self.layers.check()?;
         Ok(self.tables.book(keys, limit))
-    }
-
-    fn visit_state(&mut self, part: usize, visit: &mut VisitRow) -> Result<bool, Damaged> {
-        self.layers.check()?;
-        Ok(self.tables.visit_state(part, visit))
     }
 
     fn ranges(
@@ -220,11 +263,15 @@ impl Store for ShardStore {
 
     fn is_congested(&self) -> bool {
         let waiting = self.layers.frozen_bytes.load(Ordering::Relaxed);
-        waiting >= CONGESTED_SPILLS * self.shared.stores.spill_bytes
+        waiting >= CONGESTED_SPILLS * self.upkeep.spill_bytes
     }
 
     fn state_bytes(&self) -> u64 {
-        if self.tables.is_evicting() { 0 } else { self.tables.state_bytes() }
+        match &self.tables.states {
+            _ if self.tables.is_evicting() => 0,
+            states if states.is_cold() => self.layers.state_bytes.load(Ordering::Relaxed),
+            states => states.rows().row_bytes(),
+        }
     }
 
     fn file_bytes(&self) -> u64 {
@@ -269,6 +316,7 @@ impl Store for ShardStore {
 
     fn shed(&mut self, is_unwanted: RowFn<bool>) {
         self.queue(Job::Shed(self.layers.clone(), is_unwanted.clone()));
+        self.upkeep.note_shed(is_unwanted.clone(), &self.layers);
         self.tables.shed(is_unwanted);
     }
 
@@ -332,7 +380,8 @@ impl Store for ShardStore {
 
     fn evict(&mut self) -> bool {
         self.tables.evict();
-        self.tables.is_evicting()
+        self.upkeep.estimate_states(&self.shared, &self.layers);
+        self.upkeep.tend(&self.layers, &mut self.tables) || self.tables.is_evicting()
     }
 }
 

@@ -2,18 +2,22 @@
 
 use std::mem;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
-use twinrun_proto::disk::{Damaged, Hasher, Key, Row, RowFn, Table, VisitRow};
+use twinrun_proto::disk::{Damaged, Hasher, Key, Row, RowFn, Table};
 
 use super::book::Book;
 use super::changes::Changes;
 use super::layers::{Layer, Layers, PerTable, is_resident};
+use super::live_states::LiveStates;
 use super::merge::{Source, merge};
 use super::row_map::RowMap;
+use super::state_cache::StateCache;
+use crate::budget::Share;
 
 pub struct Tables {
     changes: PerTable<Changes>,
-    state: RowMap,
+    pub states: StateCache,
     book: Book,
     eviction: Option<Eviction>,
 }
@@ -33,36 +37,30 @@ impl Tables {
             false if table.is_ordered() => Changes::ordered(),
             false => Changes::searchable(),
         });
-        Self { changes, state: RowMap::for_rows(hasher, 0), book: Book::default(), eviction: None }
+        let states = StateCache::complete(hasher, 0);
+        Self { changes, states, book: Book::default(), eviction: None }
     }
 
-    /// Reads the resident tables into memory.
-    pub fn load(layers: &Layers) -> Result<Self, Damaged> {
+    /// Reads the book into memory, and the states if they all fit.
+    pub fn load(layers: &Layers, share: &mut Share) -> Result<Self, Damaged> {
         let hasher = layers.hasher;
         let mut tables = Self::new(hasher);
-        let state = Layer::sources(&layers.of(Table::State));
-        // Between half and all of the stored rows are live.
-        let rows = state.iter().map(Source::rows).sum::<u64>() * 2 / 3;
-        tables.state = RowMap::for_rows(hasher, rows as usize);
-        merge(&state, hasher, |key, value| {
-            if let Some(value) = value {
-                tables.state.put(key, value);
-            }
-            Ok(())
-        })?;
         merge(&Layer::sources(&layers.of(Table::Metadata)), hasher, |key, value| {
             if let Some(value) = value {
                 tables.book.load(key, value);
             }
             Ok(())
         })?;
+        share.set_books_and_changes(tables.memory_of_book_and_changes());
+        tables.states = load_states(layers, share)?;
+        share.set_states(tables.states.rows().memory());
         Ok(tables)
     }
 
     /// `None` if only the layers can tell.
     pub fn get(&self, table: Table, key: Key) -> Option<Option<&[u8]>> {
         match table {
-            Table::State => Some(self.state.get(key)),
+            Table::State => self.states.get(key),
             Table::Ids | Table::History | Table::DatedIds | Table::Ordered => {
                 self.changes[table as usize].get(key)
             }
@@ -72,7 +70,7 @@ impl Tables {
 
     pub fn warm(&self, table: Table, hashes: &[u64]) {
         match table {
-            Table::State => self.state.warm(hashes),
+            Table::State => self.states.rows().warm(hashes),
             _ => self.changes[table as usize].warm(hashes),
         }
     }
@@ -82,8 +80,7 @@ impl Tables {
         match (table, value) {
             (Table::Metadata, Some(value)) => return self.book.put(key, value, changes),
             (Table::Metadata, None) => return self.book.remove(key, changes),
-            (Table::State, Some(value)) => self.state.put(key, value),
-            (Table::State, None) => self.state.remove(key),
+            (Table::State, _) => self.states.put(key, value),
             (Table::Ids | Table::History | Table::DatedIds | Table::Ordered, _) => {}
         }
         changes.push(key, value);
@@ -91,10 +88,6 @@ impl Tables {
 
     pub fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Vec<Row> {
         self.book.list(keys, limit, &mut self.changes[Table::Metadata as usize])
-    }
-
-    pub fn visit_state(&self, part: usize, visit: &mut VisitRow) -> bool {
-        self.state.visit(part, visit)
     }
 
     pub fn shed(&mut self, is_unwanted: RowFn<bool>) {
@@ -113,15 +106,16 @@ impl Tables {
         if let Some(first) = next_key {
             *next_key =
                 self.book.evict(first, |key, value| is_unwanted(Table::Metadata, key, value));
-        } else if self.state.evict(*next_page, |key, value| is_unwanted(Table::State, key, value)) {
+        } else if self.states.shed(*next_page, |key, value| is_unwanted(Table::State, key, value)) {
             *next_page += 1;
         } else {
             self.eviction = None;
         }
     }
 
-    pub fn state_bytes(&self) -> u64 {
-        self.state.row_bytes()
+    pub fn memory_of_book_and_changes(&self) -> u64 {
+        let changes = Table::ALL.map(|table| self.changed_bytes(table));
+        (self.book.memory() + changes.iter().sum::<usize>()) as u64
     }
 
     pub fn changes(&self, table: Table) -> &Changes {
@@ -136,7 +130,32 @@ impl Tables {
         let changes = &mut self.changes[table as usize];
         if table == Table::Metadata {
             self.book.settle(changes);
+        } else if table == Table::State && changes.rows() > 0 {
+            self.states.begin_generation();
         }
         (changes.rows() > 0).then(|| mem::replace(changes, changes.successor()))
     }
+}
+
+fn load_states(layers: &Layers, share: &mut Share) -> Result<StateCache, Damaged> {
+    let (hasher, sources) = (layers.hasher, Layer::sources(&layers.of(Table::State)));
+    let saved = sources.iter().take_while(|it| matches!(it, Source::Run(_))).count();
+    let (runs, frozen) = sources.split_at(saved);
+    let LiveStates { rows, bytes } = LiveStates::estimate(runs, hasher, |_, _| false)?;
+    layers.state_bytes.store(bytes, Ordering::Relaxed);
+    let mut states = StateCache::cold(hasher);
+    if share.reserve_states(RowMap::memory_for(rows, bytes)) {
+        states = StateCache::complete(hasher, rows as usize);
+        merge::<Damaged>(runs, hasher, |key, value| {
+            value.inspect(|value| states.load(key, value));
+            Ok(())
+        })?;
+    }
+    // A fork starts with changes that are in no run yet.
+    merge::<Damaged>(frozen, hasher, |key, value| {
+        states.put(key, value);
+        Ok(())
+    })?;
+    states.begin_generation();
+    Ok(states)
 }

@@ -34,7 +34,7 @@ fn damaged_copy(original: &Path, part: &str, seed: u64) -> tempfile::TempDir {
     copy
 }
 
-fn flip_a_bit(path: &Path, at: usize) {
+pub fn flip_a_bit(path: &Path, at: usize) {
     let mut bytes = fs::read(path).unwrap();
     bytes[at] ^= 2;
     fs::write(path, bytes).unwrap();

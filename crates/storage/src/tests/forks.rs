@@ -15,7 +15,7 @@ fn finish<T>(mut task: Box<dyn Task<T>>) -> T {
     result.unwrap()
 }
 
-fn staged(disk: &mut dyn Disk, fork: &StoreFork) -> Box<dyn Store> {
+pub fn staged(disk: &mut dyn Disk, fork: &StoreFork) -> Box<dyn Store> {
     finish(disk.stage_fork(CHILD, fork))
 }
 

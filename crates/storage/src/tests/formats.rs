@@ -3,7 +3,7 @@ use super::*;
 use crate::directory::{FORMAT, format_line};
 
 /// Written by the last build of that format, and never to be made again.
-const FORMAT_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/tests/format-2");
+pub const FORMAT_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/tests/format-2");
 
 #[test]
 fn a_directory_of_format_2_opens_whole_and_grows() {

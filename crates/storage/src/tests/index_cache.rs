@@ -78,7 +78,10 @@ fn reads_during(work: impl FnOnce()) -> u64 {
 
 fn fetch(store: &mut dyn Store, keys: &[Bytes]) -> u64 {
     let hasher = store.hasher();
-    store.fetch(&Vec::from_iter(keys.iter().map(|key| (Table::Ids, hasher.key(key)))))
+    store.fetch(
+        &Vec::from_iter(keys.iter().map(|key| (Table::Ids, hasher.key(key)))),
+        &Default::default(),
+    )
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Tests of the whole crate through its public traits, with tiny segments, pages and runs.
 
 mod access;
+mod cold_states;
 mod damage;
 mod erasure;
 mod expiry;

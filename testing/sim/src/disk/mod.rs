@@ -1,5 +1,6 @@
 //! A keeper's disk: what survives a crash, and the writes that are on their way to it.
 
+mod cache;
 mod failed_sync;
 mod store;
 
@@ -15,7 +16,8 @@ use rand::seq::IteratorRandom;
 use twinrun_keeper::arrival::Home;
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{
-    Ballot, Damaged, Disk, LogEntry, LogWrite, Opened, Row, Store, StoreFork, Task, Tombstone,
+    Ballot, Damaged, Disk, LogEntry, LogWrite, Memory, Opened, Row, Store, StoreFork, Task,
+    Tombstone,
 };
 use twinrun_proto::view::View;
 use twinrun_replication::{Lineage, entry};
@@ -237,8 +239,11 @@ impl Image {
 pub(crate) struct Drive {
     pub image: Image,
     pub is_full: bool,
+    pub is_memory_full: bool,
     /// Its stores fetch IDs, as real ones do whose locators have outgrown their memory.
     pub fetches_ids: bool,
+    /// How many states each store keeps in memory beside the pinned ones. `None` is all.
+    pub cached_states: Option<usize>,
     /// A scan had no rows ready, or a fetch had not ended, so its lane is owed a wake.
     pub owes_wake: bool,
     pub checkpoints_to_spoil: u32,
@@ -400,6 +405,10 @@ impl Disk for LaneDisk {
 
     fn sync_time(&self) -> Option<Duration> {
         self.drive.lock().sync_times.get(&self.lane).copied()
+    }
+
+    fn memory(&self) -> Option<Memory> {
+        Some(Memory { needed: self.drive.lock().is_memory_full.into(), ..Memory::default() })
     }
 
     fn is_full(&self) -> bool {

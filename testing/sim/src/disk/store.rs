@@ -9,12 +9,13 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use twinrun_proto::disk::{
-    Damaged, Expiry, Key, RangeRows, Row, RowFn, Scan, Store, StoreFork, Table, Task, VisitRow,
+    Damaged, Expiry, Key, Pin, RangeRows, Row, RowFn, Scan, Store, StoreFork, Table, Task,
     rows_in_ranges,
 };
 use twinrun_proto::fault::{Hit, Pattern};
 use twinrun_proto::{Seal, ShardId, Timestamp};
 
+use super::cache::Cache;
 use super::{Damage, Drive, SharedDrive};
 use crate::Dice;
 
@@ -75,11 +76,15 @@ pub struct VirtualStore {
     /// From the last ticket whose fetch has ended to the last that was given out.
     fetches: Range<u64>,
     polls: u64,
+    /// `None` if all states fit in memory.
+    cache: Option<Cache>,
 }
 
 impl VirtualStore {
     pub fn new(drive: SharedDrive, shard: ShardId, rows: Rows) -> Self {
+        let cache = drive.lock().cached_states.map(Cache::new);
         Self {
+            cache,
             drive,
             shard,
             rows,
@@ -104,11 +109,17 @@ impl Store for VirtualStore {
         Key { bytes: key, .. }: Key,
     ) -> Result<Option<Cow<'_, [u8]>>, Damaged> {
         self.check()?;
+        if table == Table::State && self.cache.as_ref().is_some_and(|it| !it.has(key)) {
+            panic!("a lane waits for the disk to read {:?}", String::from_utf8_lossy(key));
+        }
         let row = self.rows.0[table as usize].get(key);
         row.map(|row| row.as_deref().map(Cow::Borrowed).map_err(Clone::clone)).transpose()
     }
 
     fn write(&mut self, table: Table, Key { bytes: key, .. }: Key, value: Option<&[u8]>) {
+        if let Some(cache) = self.cache.as_mut().filter(|_| table == Table::State) {
+            cache.put(key);
+        }
         let rows = &mut self.rows.0[table as usize];
         match value {
             Some(value) => {
@@ -122,15 +133,30 @@ impl Store for VirtualStore {
         self.drive.lock().fetches_ids
     }
 
-    fn fetch(&mut self, keys: &[(Table, Key)]) -> u64 {
+    fn has_cold_states(&self) -> bool {
+        self.cache.is_some()
+    }
+
+    fn has_state(&mut self, key: Key) -> bool {
+        self.is_spoiled || self.cache.as_ref().is_none_or(|cache| cache.has(key.bytes))
+    }
+
+    fn fetch(&mut self, keys: &[(Table, Key)], pin: &Pin) -> u64 {
         self.fetches.end += u64::from(!keys.is_empty());
+        if let Some(cache) = &mut self.cache {
+            let states = keys.iter().filter(|(table, _)| *table == Table::State);
+            cache.fetch(states.map(|(_, key)| key.bytes), pin);
+        }
         self.fetches.end
     }
 
     fn fetched(&mut self) -> u64 {
         self.polls += 1;
         if self.polls.is_multiple_of(3) {
+            // Whoever has polled earlier in this pass is still to hear of it.
+            self.drive.lock().owes_wake |= self.cache.is_some() && !self.fetches.is_empty();
             self.fetches.start = self.fetches.end;
+            self.cache.iter_mut().for_each(Cache::end_fetches);
         }
         self.drive.lock().owes_wake |= !self.fetches.is_empty();
         self.fetches.start
@@ -156,13 +182,17 @@ impl Store for VirtualStore {
         rows.map(|held| row(Table::Metadata, held)).collect()
     }
 
-    fn visit_state(&mut self, part: usize, visit: &mut VisitRow) -> Result<bool, Damaged> {
-        if part == 0 {
-            for (key, value) in &self.rows.0[Table::State as usize] {
-                visit(key, &value.clone()?);
-            }
-        }
-        Ok(part == 0)
+    fn scan_picked(&mut self, tables: &[Table], is_picked: RowFn<bool>) -> Box<dyn Scan> {
+        let of_table = |table: &Table| {
+            let (table, rows) = (*table, &self.rows.0[*table as usize]);
+            rows.iter().map(move |held| row(table, held))
+        };
+        let is_kept = |row: &Result<Row, _>| {
+            row.as_ref().map_or(true, |it| is_picked(it.table, &it.key, &it.value))
+        };
+        let mut rows = Vec::from_iter(tables.iter().flat_map(of_table).filter(is_kept));
+        rows.reverse();
+        Box::new(VirtualScan { drive: self.drive.clone(), rows, calls: 0 })
     }
 
     fn ranges(

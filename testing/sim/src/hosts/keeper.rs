@@ -98,6 +98,12 @@ impl Keeper {
         let round_trips = twinrun_keeper::RoundTrips::default();
         let store_forks = twinrun_keeper::StoreForks::default();
         self.drive.lock().fetches_ids = plan.has(Feature::Tickets) && world.dice.random();
+        // Replicas' caches differ, and their verdicts must not.
+        let cached_states = [Some(0), Some(0), Some(2), Some(8), None];
+        self.drive.lock().cached_states = match plan.has(Feature::ColdStates) {
+            true => cached_states[world.dice.random_range(0..cached_states.len())],
+            false => None,
+        };
         let is_on_probation = self.drive.lock().image.is_away();
         let was_called_moved = std::mem::take(&mut self.was_called_moved);
         for lane in self.router.lanes() {

@@ -238,6 +238,10 @@ impl Nemesis<'_> {
                 self.cluster.set_disk_full(keeper, true);
                 self.later(move |it| it.set_disk_full(keeper, false));
             }
+            Trouble::FullMemory => {
+                self.cluster.set_memory_full(keeper, true);
+                self.later(move |it| it.set_memory_full(keeper, false));
+            }
             Trouble::OldDisk | Trouble::EmptyDisk => {
                 let keeper = self.next_suspect(keeper);
                 let backup = (trouble == Trouble::OldDisk).then(|| &self.backups[keeper.index()]);

@@ -23,6 +23,7 @@ mod lineages;
 mod lists;
 mod lost_keys;
 mod membership;
+mod memory;
 mod moves;
 mod policies;
 mod rehearsals;

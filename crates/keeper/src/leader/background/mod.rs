@@ -26,6 +26,7 @@ use twinrun_proto::Moment;
 use twinrun_proto::disk::Damaged;
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::Tables;
+use twinrun_shard::sample::Samples;
 
 use self::censuses::Censuses;
 use self::eraser::Eraser;
@@ -47,6 +48,7 @@ pub struct Background {
     pub feed_watchers: FeedWatchers,
     pub name_scans: NameScans,
     pub censuses: Censuses,
+    pub samples: Samples,
     /// The leader polls this one by itself, so that its item is logged ahead of the admitted calls.
     pub history: HistoryUpkeep,
     pub eraser: Eraser,
@@ -63,6 +65,7 @@ impl Background {
             feed_watchers: FeedWatchers::default(),
             name_scans: NameScans::default(),
             censuses: Censuses::default(),
+            samples: Samples::default(),
             history: HistoryUpkeep::default(),
             eraser: Eraser::default(),
             time_marks: TimeMarks::load(first_mark, tables)?,
@@ -79,6 +82,7 @@ impl Background {
         self.feed_watchers.poll(cx.now(), cx.tables, cx.out)?;
         self.name_scans.drop_abandoned(cx.now());
         self.censuses.drop_abandoned(cx.now());
+        self.samples.drop_abandoned(cx.now());
         self.eraser.poll(cx, scheduler)?;
         self.time_marks.poll(cx);
         if may_work {

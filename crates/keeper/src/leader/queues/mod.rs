@@ -12,11 +12,13 @@
 //! | `preludes` | Follows the invocations that look something up before their turn. |
 //! | `loans` | Lends and borrows the entities of atomic calls. |
 //! | `starting` | Hands runs to the scheduler, as far as the budget has room. |
+//! | `cold` | Has those wait whose states are not in memory. |
 //! | `runs` | Follows each run until it is confirmed or void. |
 //! | `shared` | Says which table of shared data each run has. |
 //! | `slow` | Finds the work that waits long, for the budget to set aside. |
 
 mod arrivals;
+mod cold;
 mod dismissal;
 mod entities;
 mod loans;
@@ -38,9 +40,10 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, InvocationId, Moment, ShardId};
 use twinrun_scheduler::{JobStep, Retry};
-use twinrun_shard::Tables;
 use twinrun_shard::split::Layout;
+use twinrun_shard::{AwaitingStates, Tables};
 
+use self::cold::ColdWork;
 use self::entities::{Entities, Named, QueueId};
 use self::loans::Loans;
 use self::open::Open;
@@ -67,6 +70,7 @@ pub struct Queues {
     entities: Entities,
     preludes: Preludes,
     slow_calls: SlowCalls,
+    cold: AwaitingStates<ColdWork>,
     /// The shard, and this leader's term.
     office: (ShardId, u64),
     /// As it was when this leader took office. A change of the shard's slots ends its term.
@@ -106,6 +110,7 @@ impl Queues {
             entities: Entities::default(),
             preludes: Preludes::new(office),
             slow_calls: SlowCalls::default(),
+            cold: AwaitingStates::default(),
             office,
             layout: Layout::clone(&*tables.layout()?),
             lines: Lines::default(),

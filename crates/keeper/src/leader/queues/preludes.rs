@@ -158,8 +158,10 @@ impl Queues {
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
         for slot in std::mem::take(&mut self.preludes.expected) {
-            let Some(invocation) = self.open.get(slot) else { continue };
-            match tables.is_deleted(invocation.request.entity())? {
+            if self.open.get(slot).is_none() || !self.has_state_for_prelude(slot, tables) {
+                continue;
+            }
+            match tables.is_deleted(self.open[slot].request.entity())? {
                 true => self.come_back(slot),
                 false => self.start_prelude(scheduler, slot),
             }

@@ -43,6 +43,21 @@ impl Queues {
         scheduler: &mut Scheduler,
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
+        self.poll_cold_work(tables);
+        if self.has_states_for_loans(tables) {
+            self.start_ready(env, budget, scheduler, tables)?;
+        }
+        self.poll_cold_work(tables);
+        Ok(())
+    }
+
+    fn start_ready(
+        &mut self,
+        env: &Env,
+        budget: &mut Budget,
+        scheduler: &mut Scheduler,
+        tables: &mut Tables,
+    ) -> Result<(), Damaged> {
         self.start_expected_preludes(scheduler, tables)?;
         self.check_loans(env.now.moment, tables)?;
         let now = env.now.moment;
@@ -135,6 +150,9 @@ impl Queues {
         id: QueueId,
     ) -> Result<(), Damaged> {
         let Some(start) = self.start_of_next(id, scheduler) else { return Ok(()) };
+        if !self.has_state_for_run(id, tables) {
+            return Ok(());
+        }
         let for_state = self.account_for_state(id);
         if budget.in_use(Class::State) + budget.aside(Class::State) != Amount::NONE
             && !budget.has_room(for_state, Amount::NONE)

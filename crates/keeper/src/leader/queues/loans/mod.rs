@@ -44,9 +44,9 @@ use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::SendId;
 use twinrun_proto::{Entity, InvocationId, Moment, Sealed, codec};
-use twinrun_shard::Tables;
 use twinrun_shard::entry::{Atomic, Item};
 use twinrun_shard::rows::{BorrowedKey, DelegationKey, Loan, LoanKey};
+use twinrun_shard::{AwaitingStates, Tables};
 
 use self::borrower::Borrower;
 use crate::Map;
@@ -74,6 +74,8 @@ pub struct Loans {
     borrower: Borrower<Task>,
     demand: Demand,
     arrivals: Vec<Arrival>,
+    /// Those that came with a read of a state that is not in memory, or after one.
+    cold_arrivals: AwaitingStates<Vec<Arrival>>,
     /// The receivers of the steps that have come, until the leader has counted them as its load.
     pub stepped: Vec<Entity>,
     actions: Actions,
@@ -215,6 +217,16 @@ impl Loans {
         if is_due { now } else { self.sweep_at.min(self.reads.due()) }
     }
 
+    /// The entities whose states the next check of the loans may read.
+    pub(super) fn hosts_of_new_loans(&self) -> impl Iterator<Item = &Entity> {
+        let unchecked = self.unchecked.iter().filter_map(|it| match it {
+            Unchecked::Borrowed(parties) => Some(&parties.host),
+            Unchecked::Lent(_) => None,
+        });
+        let met = self.borrower.met.iter().filter_map(|id| self.borrower.needs.get(*id));
+        unchecked.chain(met.map(|need| &need.host))
+    }
+
     fn add_arrival(&mut self, arrival: Arrival) {
         self.arrivals.push(arrival);
         self.is_active = true;
@@ -222,6 +234,7 @@ impl Loans {
 
     fn is_idle(&self) -> bool {
         self.lender.is_empty()
+            && self.cold_arrivals.waiting().is_empty()
             && self.borrower.is_empty()
             && self.borrower.needs.is_empty()
             && self.delegations.is_empty()
@@ -271,6 +284,7 @@ impl Queues {
         }
         let now = env.now.moment;
         self.loans.demand.fade(now);
+        self.loans.await_states_of_reads(tables);
         self.loans.turn_down_large_reads(|entity| tables.state_size(entity))?;
         for arrival in take(&mut self.loans.arrivals) {
             self.take_arrival(env, arrival, budget, out);

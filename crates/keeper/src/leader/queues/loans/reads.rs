@@ -12,6 +12,7 @@ use twinrun_proto::client::Reply;
 use twinrun_proto::limits::{BORROWED_BYTES, READ_ENTITIES};
 use twinrun_proto::outcome::Refusal;
 use twinrun_proto::{Entity, Moment, Seal, Sealed};
+use twinrun_shard::Tables;
 use twinrun_shard::entry::{Atomic, Item};
 
 use super::borrower::Need;
@@ -140,6 +141,18 @@ impl Loans {
             survey.note(&answer);
             self.reads.wake(now, id);
         }
+    }
+    /// Leaves among the arrivals only those whose sizes [`Self::turn_down_large_reads`] can tell at once.
+    pub(super) fn await_states_of_reads(&mut self, tables: &mut Tables) {
+        let read = self.arrivals.iter().filter_map(request_of_read).map(|it| &it.0.entity);
+        if !self.cold_arrivals.waiting().is_empty() || !read.clone().all(|it| tables.has_state(it))
+        {
+            let entities = Vec::from_iter(read.cloned());
+            if !self.arrivals.is_empty() {
+                self.cold_arrivals.push(entities, std::mem::take(&mut self.arrivals));
+            }
+        }
+        self.arrivals.extend(self.cold_arrivals.poll(tables).into_iter().flatten());
     }
 
     /// Lends nothing to a read whose requests pass the limit at this shard alone. Its host would find

@@ -1,0 +1,129 @@
+//! States that are on the disk alone. A lane never waits for one: whatever needs it is put off until other
+//! threads have read it.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use twinrun_proto::Entity;
+use twinrun_proto::disk::{Damaged, Key, Pin, Table};
+
+use super::Tables;
+
+/// What the entry that is being applied has found cold.
+#[derive(Default)]
+pub struct Missed {
+    pub states: Vec<Bytes>,
+}
+
+impl Missed {
+    pub fn is_empty(&self) -> bool {
+        self.states.is_empty()
+    }
+}
+
+impl Tables {
+    /// Whether reading this entity's state now waits for no disk. A leader asks before it reads one.
+    #[inline]
+    pub fn has_state(&mut self, entity: &Entity) -> bool {
+        !self.store.has_cold_states() || self.has_state_row(self.hasher.key(name_of(entity)))
+    }
+
+    #[inline]
+    pub(crate) fn has_state_row(&mut self, key: Key) -> bool {
+        self.store.has_state(key) || self.overlay.get(Table::State, key).is_some()
+    }
+
+    /// Returns the [ticket](twinrun_proto::disk::Store::fetch).
+    pub fn fetch_states<'a>(&mut self, names: impl Iterator<Item = &'a [u8]>, pin: &Pin) -> u64 {
+        let keys = Vec::from_iter(names.map(|name| (Table::State, self.hasher.key(name))));
+        if keys.is_empty() { 0 } else { self.store.fetch(&keys, pin) }
+    }
+
+    /// For an item that is about to read many rows, so that it is put off once and not for each.
+    pub(crate) fn require<'a>(
+        &mut self,
+        rows: impl Iterator<Item = (Table, &'a [u8])>,
+    ) -> Result<(), Damaged> {
+        let states = rows.filter(|(table, _)| *table == Table::State);
+        states.map(|(_, name)| self.require_state(self.hasher.key(name))).fold(Ok(()), Result::and)
+    }
+
+    /// The error only ends the entry early. [`ShardState::try_apply`](crate::ShardState::try_apply) goes by
+    /// what was missed, and shows it to nobody.
+    #[inline]
+    pub(super) fn require_state(&mut self, key: Key) -> Result<(), Damaged> {
+        if self.missed.is_some() && !self.has_state_row(key) { self.miss(key) } else { Ok(()) }
+    }
+
+    #[cold]
+    fn miss(&mut self, key: Key) -> Result<(), Damaged> {
+        self.missed.get_or_insert_default().states.push(Bytes::copy_from_slice(key.bytes));
+        Err(Damaged("a state is not in memory".into()))
+    }
+}
+
+fn name_of(entity: &Entity) -> &[u8] {
+    entity.as_str().as_bytes()
+}
+
+/// Work that waits for states, in the order in which it came.
+pub struct AwaitingStates<T> {
+    wanted: Vec<Entity>,
+    work: VecDeque<T>,
+    /// How much of the last work has come since the last poll.
+    new: usize,
+    fetches: VecDeque<Fetch>,
+    /// Of the work that the last poll has given back.
+    arrived: Vec<Pin>,
+}
+
+struct Fetch {
+    ticket: u64,
+    pin: Pin,
+    work: usize,
+}
+
+impl<T> Default for AwaitingStates<T> {
+    fn default() -> Self {
+        let (wanted, work, new, fetches, arrived) = Default::default();
+        Self { wanted, work, new, fetches, arrived }
+    }
+}
+
+impl<T> AwaitingStates<T> {
+    /// A poll must follow in the same pass.
+    pub fn push(&mut self, entities: impl IntoIterator<Item = Entity>, work: T) {
+        self.wanted.extend(entities);
+        self.work.push_back(work);
+        self.new += 1;
+    }
+
+    pub fn waiting(&self) -> &VecDeque<T> {
+        &self.work
+    }
+
+    /// Starts to fetch for new work, and gives back the work whose states have come. They stay until
+    /// the next poll. The store wakes the lane for the rest.
+    #[inline]
+    pub fn poll(&mut self, tables: &mut Tables) -> Vec<T> {
+        self.arrived.clear();
+        if self.work.is_empty() { Vec::new() } else { self.poll_store(tables) }
+    }
+
+    fn poll_store(&mut self, tables: &mut Tables) -> Vec<T> {
+        if let work @ 1.. = std::mem::take(&mut self.new) {
+            let pin = Pin::default();
+            let ticket = tables.fetch_states(self.wanted.iter().map(name_of), &pin);
+            self.fetches.push_back(Fetch { ticket, pin, work });
+            self.wanted.clear();
+        }
+        let (fetched, mut count) = (tables.store.fetched(), 0);
+        while let Some(Fetch { pin, work, .. }) =
+            self.fetches.pop_front_if(|it| it.ticket <= fetched)
+        {
+            self.arrived.push(pin);
+            count += work;
+        }
+        self.work.drain(..count).collect()
+    }
+}
