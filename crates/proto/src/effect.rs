@@ -170,7 +170,7 @@ impl std::str::FromStr for EffectKey {
 
 /// The right to send one effect once. Sending destroys it first, and so does handing it back.
 ///
-/// A leader numbers the tokens of each worker process from 0, so a worker remembers all that it has
+/// A leader numbers the tokens of each worker process in a row, so a worker remembers all that it has
 /// ever destroyed in a few ranges, and refuses a claim that arrives twice or late.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Token {

@@ -189,6 +189,7 @@ impl<'e> Parts<'_, 'e> {
             Item::Keys(KeyStep::RefuseLostInRecovery(time)) => {
                 keys::refuse_lost_in_recovery(cx, time)?
             }
+            Item::Keys(KeyStep::NoteLoss) => crate::lost_keys::note_loss(cx)?,
             Item::RecallPadded { entity, padded } => {
                 ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
                 keys::recall_padded(cx, entity, &padded)?
@@ -252,7 +253,7 @@ impl<'e> Parts<'_, 'e> {
                 AfterCut::UnlistedEffects => lost_time::begin(cx, true)?,
                 AfterCut::Call { entity, id } => lost_time::note_later_call(cx, entity, id)?,
                 AfterCut::UndatedKeys { are_in_doubt } => {
-                    crate::lost_keys::set_doubt(cx, are_in_doubt)?
+                    crate::lost_keys::begin_hold(cx, are_in_doubt)?
                 }
                 AfterCut::MayBeTold(key) => Effects { cx, outbox }.may_be_told(key)?,
                 AfterCut::UnendedSend(it) => sends::reopening::reopen(cx, *it)?,

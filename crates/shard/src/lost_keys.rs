@@ -6,6 +6,7 @@
 //! - An undated key with no outcome is in doubt, and does not start, until an operator accepts such keys again.
 //! - A key that is known to have run, or that was cancelled while in doubt, is answered as an expired one is:
 //!   it never runs again, and may have committed.
+//! - So is a key whose call was delegated at the loss, unless that call goes on to commit.
 
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
@@ -14,7 +15,9 @@ use twinrun_proto::version::Version;
 use twinrun_proto::{Entity, InvocationId};
 
 use crate::context::Context;
-use crate::rows::{LaterCall, LaterCallKey, LostCallKey, UndatedDoubtKey};
+use crate::rows::{
+    DelegationKey, LaterCall, LaterCallKey, LostCallKey, LostKeysKey, UndatedDoubtKey,
+};
 use crate::tables::Tables;
 
 impl Tables {
@@ -35,6 +38,36 @@ impl Tables {
     pub(crate) fn may_have_run(&mut self, key: KeyId) -> Result<bool, Damaged> {
         Ok(self.is_in_doubt(key)? || self.is_lost(key.id)?)
     }
+}
+
+/// The commits after this log's end may be lost. The next witnessed time ends the dated keys of theirs.
+pub fn note_loss(cx: &mut Context) -> Result<(), Damaged> {
+    // A child is told again once it has its slots.
+    if cx.entry.version >= Version::REFUSED_LOST_KEYS && cx.layout().owned.is_some() {
+        let slot = cx.tables.open(&LostKeysKey)?;
+        cx.tables.replace(&slot, Some(&cx.entry.term));
+    }
+    note_delegated_calls(cx)
+}
+
+/// A restored copy is not in doubt, as it has lost no caller's commit.
+pub fn begin_hold(cx: &mut Context, is_in_doubt: bool) -> Result<(), Damaged> {
+    set_doubt(cx, is_in_doubt)?;
+    if is_in_doubt { note_delegated_calls(cx) } else { Ok(()) }
+}
+
+/// A delegated call runs on at its host after a loss, and on other state may end otherwise than it did.
+fn note_delegated_calls(cx: &mut Context) -> Result<(), Damaged> {
+    if cx.entry.version < Version::ENDED_LOST_KEYS {
+        return Ok(());
+    }
+    for delegation in cx.tables.all_applied::<DelegationKey>()? {
+        let subject = delegation.request.subject;
+        if cx.layout().owns(&subject.entity) {
+            note_as_lost(cx, &subject.entity, subject.id())?;
+        }
+    }
+    Ok(())
 }
 
 pub fn set_doubt(cx: &mut Context, is_in_doubt: bool) -> Result<(), Damaged> {

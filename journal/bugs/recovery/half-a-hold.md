@@ -9,12 +9,14 @@ Doing so only while a shard waits would have missed disks from before an earlier
 **An upgrade during a hold of 0.6.** That release's restore only paused the services. The upgrade now completes that hold, if no service has been resumed.
 Completing it whenever one service is still paused would stop the callers of a cluster that was restored months ago. A recovery by 0.6 leaves ordinary pauses, so the changelog has a step for it.
 
-## What is left
+## A leader logs its own doubts
 
-The upgrade completes the hold in the view, which withdraws the declarations. But a shard doubts undated keys only once it has logged the policies, which takes an order. The manual has that step, and a leader should log them by itself.
+Completing the hold in the view was not enough, as a shard doubts undated keys only once it has logged the policies, which takes an order.
 A unit test of the directory passed while the tester's script still failed, first for that and because the version rises in three places.
+A new leader now logs the doubt itself if its view has it, as upgraded, and admits no call until that entry is applied.
 
-A dated key runs again on old disks whose lost archive is turned off. Only a forced election or a restore refuses the dated keys of the lost time, and neither has happened.
+A dated key also ran again on old disks whose lost archive was turned off, since only a forced election or a restore refused the dated keys of the lost time.
+A leader now does so too if it takes office after a cold start that was compared with no archive, although its shard's logged policy names one.
 
-The cure is that only `recover` sets the check at a cold start aside. A shard whose own logged policy names an archive, which its view no longer has, would be shut out as one that has forgotten commits is.
-That needs no new row. Its cost is a forced recovery for sound disks whose archive is lost during a full stop. It has not been tried.
+The other cure was to shut such a shard out until `twinrun recover`. That would force a recovery on sound disks whose archive is lost during a full stop, and make their open effects `unknown`.
+The services are paused either way, and the operator withholds the effects that they have seen.

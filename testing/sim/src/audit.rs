@@ -171,6 +171,7 @@ impl Cluster {
                 return Err(unfinished(effect, "an effect does not end"));
             }
         }
+        self.discard_lost_delegations()?;
         let parked = self.parked_sends().ok_or_else(unanswered)?;
         self.forget_excuses();
         let parked = parked.into_iter().find(|send| !self.excuse_parked(send));

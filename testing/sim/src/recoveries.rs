@@ -5,19 +5,22 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use twinrun_client::calls::{Destination, Patience};
-use twinrun_client::{Answer, Question};
+use twinrun_client::{Answer, Error, Question};
 use twinrun_keeper::recovery::{
     self, CallSearch, Presence, Refusal, ReplicaReport, RollCall, ShardPlan,
 };
-use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, ParkedSend, ShardAsk};
+use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, ParkedSend, SendAction, ShardAsk};
 use twinrun_proto::atomic::search::SearchId;
+use twinrun_proto::commits::Cause;
 use twinrun_proto::slots::SlotRange;
+use twinrun_proto::stream::PendingSend;
 use twinrun_proto::view::Change;
 use twinrun_proto::{Entity, NodeId, ShardId};
 
 use crate::audit::unfinished;
 use crate::lost_commits::UNDONE_SPLIT;
 use crate::orders::PATIENCE_OF_A_STEP;
+use crate::workload::PATIENT;
 use crate::{Cluster, Failure, Host};
 
 const ANSWER_WITHIN: Patience = Patience::insisting(Duration::from_secs(1));
@@ -119,7 +122,31 @@ impl Cluster {
         let shards = (!plan.shards.is_empty()).then_some(plan.begun_shards);
         self.record.shards_to_search = shards.or(self.record.shards_to_search);
         self.record.may_doubt_keys |= shards.is_some();
+        if shards.is_some() {
+            self.record.purses.note_loss();
+        }
         plan.asks().for_each(|ask| _ = self.ask(ANSWER_WITHIN, [question(ask)]));
+    }
+
+    /// A call that was delegated at a loss is listed once its host has failed to commit it, which can be
+    /// after the operator's other work. The line excuses nothing, and its key must have expired.
+    pub(crate) fn discard_lost_delegations(&mut self) -> Result<(), Failure> {
+        if !self.record.may_doubt_keys {
+            return Ok(());
+        }
+        for line in self.parked_sends().into_iter().flatten() {
+            let send =
+                line.send.as_ref().filter(|_| line.reason.contains("a shard that it needed"));
+            let Some(PendingSend { from, cause: Some(cause), .. }) = send else { continue };
+            let (entity, key) = (from.clone(), Cause::parse(cause, "").idempotency_key.into());
+            match self.ask(PATIENT, [Question::Recall { entity, key, reach: None }]).remove(0) {
+                Err(Error::KeyExpired) => _ = self.intervene(line.id, SendAction::Discard),
+                other => {
+                    return Err(unfinished((line, other), "a lost call's key has not expired"));
+                }
+            }
+        }
+        Ok(())
     }
 }
 

@@ -131,6 +131,7 @@ impl Cluster {
         let view = backup.first_view(&self.config(), RestoreKind::Replacement);
         let view = Arc::new(View { history: TimelineId(self.world.dice.random()), ..view });
         info!(is_splitting = view.split().is_some(), "fault: restore");
+        self.record.purses.note_loss();
         let keepers = self.keepers();
         let mut images = vec![Image::default(); keepers.len()];
         let mut effects = Vec::from_iter(backup.decided_effects());

@@ -34,6 +34,7 @@ mod background;
 mod budget;
 mod cold_reads;
 mod context;
+mod doubts;
 mod effects;
 mod endings;
 mod expiry_time;
@@ -113,6 +114,8 @@ pub struct Leader {
     /// For the directory: a keeper waits for an entry that states the view.
     must_restate_view: bool,
     has_logged_start: bool,
+    /// Calls are admitted by the rows, so none is until the entry that has this doubt is applied.
+    has_unapplied_doubt: bool,
 }
 
 impl Leader {
@@ -161,7 +164,9 @@ impl Leader {
         if cx.budget.poll(cx.now(), pressure, backlog) {
             self.sends.warn_senders(cx.out);
         }
-        self.admission.poll(cx, scheduler)?;
+        if !std::mem::take(&mut self.has_unapplied_doubt) {
+            self.admission.poll(cx, scheduler)?;
+        }
         self.endings(env, scheduler, out).poll()?;
 
         let cx = &mut self.core.context(env, tables, out);

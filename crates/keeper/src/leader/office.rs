@@ -81,8 +81,11 @@ impl Leader {
             cold_reads: Default::default(),
             must_restate_view: false,
             has_logged_start: false,
+            has_unapplied_doubt: false,
             core: Core { queues, budget, proposal },
         };
+        // Half of the numbers leave room to count on.
+        leader.effects.claims.first_token = epoch.0 / 2;
         leader.follow_policies(env);
         tracing::info!(%shard, term, "a leader takes office");
         out.counters.elections += 1;

@@ -27,8 +27,11 @@ impl Replica {
         if self.replicator.is_cold_start_refused() {
             return Some(ArchiveWait::Forgotten);
         }
-        let start = self.unserved_start().filter(|_| must_match_archive(env))?;
-        (self.cold_starts.compared != Some(start)).then_some(ArchiveWait::Unread)
+        (self.has_unchecked_start() && must_match_archive(env)).then_some(ArchiveWait::Unread)
+    }
+
+    pub(super) fn has_unchecked_start(&self) -> bool {
+        self.unserved_start().is_some_and(|start| self.cold_starts.compared != Some(start))
     }
 
     pub fn compare_with_archive(

@@ -125,6 +125,7 @@ impl Replica {
         let Some(mut succession) = self.succession.take_if(|_| can_go_on) else {
             return Ok(());
         };
+        let is_unchecked = self.has_unchecked_start();
         let tables = &mut self.state.tables;
         if succession.suspensions.read_portion(env, tables)? {
             let Succession { term, suspensions, .. } = *succession;
@@ -137,9 +138,9 @@ impl Replica {
             leader.record_interruptions(env, self.recovered_by.take(), tables)?;
             let recoveries = self.replicator.lineage().recoveries();
             let proven = self.proven_before_recovery.take();
-            self.leader
-                .insert(Box::new(leader))
-                .note_recoveries(env, recoveries, proven, tables)?;
+            let leader = self.leader.insert(Box::new(leader));
+            leader.note_recoveries(env, recoveries, proven, tables)?;
+            leader.log_doubts(env, is_unchecked, tables)?;
             self.state.note_leading(term);
         } else {
             self.succession = Some(succession);

@@ -131,6 +131,16 @@ impl<'e> Turns<'_, 'e> {
                 self.commit_part(logs, &admitted, (&part, &call), (build, &crew))?;
             }
             (_, None) => {}
+            // It may have committed in what either shard has lost, so its key ends as any such key does.
+            (end, Some(Delegation { request, send, .. }))
+                if self.cx.entry.version >= Version::ENDED_LOST_KEYS
+                    && (matches!(end, HostedEnd::Unknown(_)) || self.cx.tables.is_lost(id)?) =>
+            {
+                let admitted = self.readmit(&request.subject, diverged)?;
+                lost_keys::note_as_lost(self.cx, &request.subject.entity, id)?;
+                super::search::list_lost_at_host(self.cx, &request.subject, send)?;
+                self.cancel_withdrawn(&admitted, LOST_AT_HOST.into())?;
+            }
             (HostedEnd::Rejected(end), Some(Delegation { request, .. })) => {
                 let admitted = self.readmit(&request.subject, diverged)?;
                 self.reject(&Admitted { handler, ..admitted }, end)?;
@@ -141,15 +151,6 @@ impl<'e> Turns<'_, 'e> {
             ) => {
                 let admitted = self.readmit(&request.subject, diverged)?;
                 self.cancel_withdrawn(&admitted, message)?;
-            }
-            // It may have committed in what its host has lost, so its key ends as any such key does.
-            (HostedEnd::Unknown(send), Some(Delegation { request, .. }))
-                if self.cx.entry.version >= Version::ENDED_LOST_KEYS =>
-            {
-                let admitted = self.readmit(&request.subject, diverged)?;
-                lost_keys::note_as_lost(self.cx, &request.subject.entity, id)?;
-                super::search::list_lost_at_host(self.cx, &request.subject, send)?;
-                self.cancel_withdrawn(&admitted, LOST_AT_HOST.into())?;
             }
             (HostedEnd::Unknown(_), Some(Delegation { request, .. })) => {
                 let admitted = self.readmit(&request.subject, diverged)?;

@@ -29,8 +29,8 @@ use super::decision::follows_state;
 use crate::context::Context;
 use crate::output::Note;
 use crate::rows::{
-    BatchKey, BookKey, CallPause, CallPauseKey, InterventionKey, Key, LoanKey, LostKeysKey, Parked,
-    Queued, QueuedKey, Retry,
+    BatchKey, BookKey, CallPause, CallPauseKey, InterventionKey, Key, LoanKey, Parked, Queued,
+    QueuedKey, Retry,
 };
 use crate::split::note_searched;
 use crate::tables::Tables;
@@ -52,12 +52,7 @@ pub(super) fn note_recovery(cx: &mut Context) -> Result<(), Damaged> {
     let earlier = slot.row.and_then(|pause| pause.lost_since);
     let lost_since = Some(earlier.map_or(since, |earlier| earlier.min(since)));
     cx.tables.replace(&slot, Some(&CallPause { lost_since, search: None }));
-    // A child is told again once it has its slots.
-    if cx.entry.version >= Version::REFUSED_LOST_KEYS && cx.layout().owned.is_some() {
-        let slot = cx.tables.open(&LostKeysKey)?;
-        cx.tables.replace(&slot, Some(&cx.entry.term));
-    }
-    Ok(())
+    lost_keys::note_loss(cx)
 }
 
 pub(super) fn take_step(
@@ -179,7 +174,7 @@ pub(super) fn list_lost_at_host(
 ) -> Result<(), Damaged> {
     let (origin, Some(key)) = (&subject.entity, subject.idempotency_key()) else { return Ok(()) };
     let reason = format!(
-        "the invocation under the key {key:?} of {origin} is gone, as the shard that ran it has lost \
+        "the invocation under the key {key:?} of {origin} is gone, as a shard that it needed has lost \
          commits; the entities that it calls may have kept their parts, and its key never runs again"
     );
     let caller = Seal::of(&Caller::Client { entity: origin.as_str(), key });

@@ -305,6 +305,38 @@ fn a_delegated_call_whose_host_has_lost_it_ends_as_expired() {
     assert!(matches!(answer, AnyStatement::Answer(Answer::Expired(_))), "{answer:?}");
 }
 
+/// The lost commits may have had its commit, and its host now runs it on other state.
+#[test]
+fn a_call_that_was_delegated_at_a_loss_is_said_neither_to_have_failed_nor_to_be_cancelled() {
+    let losses = || {
+        let restore = Item::RestoredLater(Box::new(AfterCut::UndatedKeys { are_in_doubt: true }));
+        [restore, Item::Atomic(Atomic::Recovered)]
+    };
+    for (loss, is_cancelled) in
+        [false, true].into_iter().flat_map(|it| losses().map(|loss| (loss, it)))
+    {
+        let (mut rig, entity) = (Rig::new(), account("ann"));
+        rig.version = Version::ENDED_LOST_KEYS;
+        let (send, PendingSend { purpose, to, handler, body, .. }) = post_delegation(&mut rig);
+        rig.apply(vec![loss]);
+        let ending = if is_cancelled {
+            rig.apply(vec![Item::Cancel(Cancellation::new(entity.clone(), "pay".into()))]);
+            Item::Receiving(Receiving::Park { send, reason: "busy".into() })
+        } else {
+            let hosted = EncodedRequest::of_send(send, purpose, to, &handler, &body);
+            let crash = |it| Incident::new(hosted.suspect_seal(), Harm::Crashed, MachineId(it));
+            let incidents = [1, 2, 3].map(crash).into();
+            Item::Fatal { candidate: candidate(&hosted.decode().subject), incidents }
+        };
+        let end = post(&mut rig, ending).remove(0);
+        let told = rig.apply(vec![deliver(&end)]).statements;
+        assert!(!told.iter().any(|it| matches!(it, AnyStatement::Concluded(_))), "{told:?}");
+        let recall = Item::recall(entity.clone(), KeyId::of(&entity, "pay"), Default::default());
+        let answer = rig.apply(vec![recall]).statements.remove(0);
+        assert!(matches!(answer, AnyStatement::Answer(Answer::Expired(_))), "{answer:?}");
+    }
+}
+
 #[test]
 fn a_delegated_invocation_can_be_ended_only_by_its_host() {
     for (version, end_if_cancelled) in [

@@ -19,6 +19,7 @@ use twinrun_proto::Timestamp;
 use twinrun_proto::names::{check_handler_name, check_policy_name};
 use twinrun_proto::view::{Change, View};
 
+pub use self::hold::upgrade as upgrade_view;
 pub use self::orders::apply_logged;
 pub(crate) use self::row::ViewRow;
 

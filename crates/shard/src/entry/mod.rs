@@ -238,6 +238,8 @@ pub enum KeyStep {
     },
     /// Lets a request run under a key that is cancelled only for other handlers.
     Exempt(Box<Request>),
+    /// The disks may be old ones, so the keys are treated as a forced recovery treats them.
+    NoteLoss,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -184,8 +184,7 @@ fn an_undated_key_does_not_run_again_on_old_disks_whose_archive_is_turned_off() 
 }
 
 #[test]
-#[should_panic(expected = "it runs again")]
-fn known_issue_a_dated_key_does_not_run_again_on_old_disks_whose_archive_is_turned_off() {
+fn a_dated_key_does_not_run_again_on_old_disks_whose_archive_is_turned_off() {
     assert_no_repeat_once_a_lost_archive_is_turned_off(twinrun(&[&"key"]).unwrap().trim());
 }
 

@@ -19,7 +19,11 @@ pub fn check(record: &Purses, closing: &Snapshot) -> Result<(), Failure> {
     check_serializable(record, &closing)
 }
 
-fn ensure(holds: bool, check: &str, detail: impl FnOnce() -> String) -> Result<(), Failure> {
+pub(super) fn ensure(
+    holds: bool,
+    check: &str,
+    detail: impl FnOnce() -> String,
+) -> Result<(), Failure> {
     if holds { Ok(()) } else { Err(Failure::new(check, detail())) }
 }
 

@@ -29,6 +29,7 @@ use twinrun_proto::disk::Row;
 use twinrun_proto::proof::End;
 use twinrun_proto::{Entity, Moment, Name};
 
+use self::checks::ensure;
 use crate::audit::unfinished;
 use crate::hosts::{Job, Purpose};
 use crate::plan::pick;
@@ -85,6 +86,7 @@ struct Order {
     end: Option<(Moment, End)>,
     /// A client was told that it may have run in lost commits, and never runs again.
     is_lost: bool,
+    was_open_at_loss: bool,
 }
 
 #[derive(Debug)]
@@ -112,6 +114,7 @@ impl Order {
             sent: Moment::NEVER,
             end: None,
             is_lost: false,
+            was_open_at_loss: false,
         }
     }
 
@@ -149,9 +152,22 @@ impl Purses {
                 order.is_lost = true;
                 Ok(())
             }
+            // The cluster cannot know that it has lost nothing. The books must lack the order.
+            Err(Error::KeyExpired) if order.was_open_at_loss => {
+                let expired = End::Failed { message: "expired".into() };
+                let (_, first) = order.end.get_or_insert((now, expired.clone()));
+                let detail = || format!("one ID expired after it had ended as {first:?}");
+                ensure(*first == expired, "Repeats", detail)
+            }
             Ok(Answer::Underway) | Err(Error::Overloaded | Error::Unavailable(_)) => Ok(()),
             other => Err(Failure::new("Replies", format!("an order was answered with {other:?}"))),
         }
+    }
+
+    /// A restore or a forced recovery is ordered, whether or not it loses anything.
+    pub fn note_loss(&mut self) {
+        let open = self.orders.iter_mut().filter(|it| it.is_open());
+        open.for_each(|order| order.was_open_at_loss = true);
     }
 
     pub fn is_unended_and_cancelled(&self, order: usize) -> bool {

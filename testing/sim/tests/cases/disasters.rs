@@ -20,10 +20,9 @@ fn known_issue_a_restored_spare_sends_the_payouts_of_the_work_that_it_is_later_g
     cluster.audit().unwrap();
 }
 
-/// The second child has the first one's number and terms, so its claims have tokens that workers have used up.
+/// The second child has the first one's number and terms, whose tokens the workers have used up.
 #[test]
-#[should_panic(expected = "payouts that were never sent are unknown")]
-fn known_issue_a_child_with_the_number_of_a_forgotten_one_sends_its_payouts() {
+fn a_child_with_the_number_of_a_forgotten_one_sends_its_payouts() {
     let mut plan = Plan::calm(0);
     plan.accounts = 20;
     let mut cluster = Cluster::start(plan);

@@ -68,6 +68,8 @@ pub struct Claims {
     is_loading: bool,
     schedule: BTreeSet<(Moment, EffectKey)>,
     queues: BTreeMap<Name, Queue>,
+    /// Drawn at random, as a log that has lost commits or a split can reach a term for a second time.
+    pub first_token: u64,
     /// The number of the next token of each worker process.
     tokens: Map<(NodeId, Incarnation), u64>,
     forgettable: BTreeMap<NodeId, Vec<Token>>,
@@ -149,6 +151,7 @@ impl Claims {
             is_loading: true,
             schedule,
             queues,
+            first_token: 0,
             tokens,
             forgettable,
             archive,
@@ -403,7 +406,7 @@ impl Claims {
                     };
                 }
             };
-            let next = self.tokens.entry((worker, incarnation)).or_default();
+            let next = self.tokens.entry((worker, incarnation)).or_insert(self.first_token);
             let token =
                 Token { worker, incarnation, shard: self.shard, term: self.term, number: *next };
             *next += 1;
