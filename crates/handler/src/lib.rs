@@ -3,7 +3,8 @@
 //! | Module | Holds |
 //! | --- | --- |
 //! | [`author`] | all that a handler's author uses |
-//! | `context` | the runtime calls |
+//! | [`runtime`] | the runtime calls and all their rules, by names and JSON text |
+//! | `context` | the same calls, named by Rust's types |
 //! | `invocation` | one copy of one handler: its tasks, its calls and its place on the tape, and the registry in which it finds its code |
 //! | `lossless` | the checks that what is stored reads back whole |
 //! | [`boundary`] | the seccomp filter that keeps handlers from sockets, processes and changing files |
@@ -15,15 +16,16 @@ mod app;
 pub mod boundary;
 pub mod claims;
 mod context;
-mod effect_lookup;
 pub mod engine;
 mod error;
+mod finding;
 pub mod http;
 mod input;
 mod invocation;
 mod key;
 mod lossless;
 mod outside;
+pub mod runtime;
 mod schemas;
 mod state;
 pub mod testing;
@@ -38,12 +40,14 @@ pub mod author {
     pub use twinrun_proto::{Entity, Timestamp, limits};
 
     pub use crate::app::App;
-    pub use crate::context::{Bounced, Handler, Posting};
     pub use crate::context::{Context, DAY, HOUR, MINUTE, SECOND, Sent, race};
+    pub use crate::context::{Handler, Posting};
     pub use crate::error::{BadWire, Declined, Error, Result, Unavailable};
+    pub use crate::finding::Finding;
     pub use crate::key::Key;
-    pub use crate::outside::{Effect, Finding, Lookup, Outcome};
-    pub use crate::state::{State, StateGuard};
+    pub use crate::outside::{Effect, Lookup, Outcome};
+    pub use crate::runtime::{Bounced, StateGuard};
+    pub use crate::state::State;
     pub use crate::wire::{Json, Wire};
     pub use crate::{http, testing};
 }

@@ -1,21 +1,22 @@
 //! Typed reads of, and changes to, the world outside.
 
+use std::any::type_name;
+use std::marker::PhantomData;
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinrun_proto::Timestamp;
-use twinrun_proto::effect::{Ruling, Setback};
 
 use crate::error::Unavailable;
+use crate::finding::Finding;
+use crate::runtime::{EffectType, Judged, LOOKUP_TIME, Loss, Upgrades};
 use crate::wire::Wire;
 
 /// A question to a service that changes nothing, and so may be asked again on another attempt.
 pub trait Lookup: 'static {
     /// The name under which workers know the service.
     const SERVICE: &'static str;
-    const TIMEOUT: Duration = Duration::from_secs(5);
+    const TIMEOUT: Duration = LOOKUP_TIME;
 
     type Request: Wire;
     type Answer: Wire;
@@ -70,31 +71,6 @@ pub trait Effect: Serialize + DeserializeOwned + PartialEq + 'static {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Finding {
-    Performed,
-    /// It did not happen, and never will.
-    Refused,
-    /// It may have happened. It is listed until a late answer, its lookup or an operator settles it.
-    Unknown,
-}
-
-impl Finding {
-    pub(crate) fn settled(performed: bool) -> Self {
-        if performed { Self::Performed } else { Self::Refused }
-    }
-
-    /// The finding on a whole effect that gets no more attempts, given the ruling on one of them.
-    /// `is_sole` says that no other attempt can have performed it.
-    pub(crate) fn of(ruling: Ruling, is_sole: bool) -> Self {
-        match ruling {
-            Ruling::Performed => Self::Performed,
-            Ruling::Refused | Ruling::TryLater(_) if is_sole => Self::Refused,
-            _ => Self::Unknown,
-        }
-    }
-}
-
 /// What came of an effect. An outcome handler never gets [`Finding::Unknown`].
 pub struct Outcome<E: Effect> {
     pub effect: E,
@@ -103,28 +79,63 @@ pub struct Outcome<E: Effect> {
     pub answer: Option<E::Answer>,
 }
 
-impl<E: Effect> Outcome<E> {
-    pub(crate) fn new(effect: E, finding: Finding, answer: Option<&Bytes>) -> Self {
-        let answer = answer.and_then(|answer| E::Answer::from_bytes(answer).ok());
+impl<E: Effect> From<Judged<TypeOfEffect<E>>> for Outcome<E> {
+    fn from(Judged { effect, finding, answer }: Judged<TypeOfEffect<E>>) -> Self {
         Self { effect, finding, answer }
     }
 }
 
-/// What one answer proves about its own attempt. `received` is when it was logged.
-pub(crate) fn rule<E: Effect>(answer: &Bytes, received: Timestamp) -> Ruling {
-    // The damage may be its sender's, so another attempt is worth making.
-    let Ok(answer) = E::Answer::from_bytes(answer) else {
-        return Ruling::Inconclusive(Setback::Persistent);
-    };
-    match E::judge(&answer) {
-        Finding::Performed => Ruling::Performed,
-        Finding::Refused => Ruling::Refused,
-        Finding::Unknown => match (E::try_later(&answer), answer.setback(received)) {
-            (true, Setback::Busy(pause) | Setback::PersistentWithPause(pause)) => {
-                Ruling::TryLater(pause)
-            }
-            (true, _) => Ruling::TryLater(Duration::ZERO),
-            (false, setback) => Ruling::Inconclusive(setback),
-        },
+/// An [`Effect`] as the runtime knows it.
+pub(crate) struct TypeOfEffect<E>(PhantomData<fn() -> E>);
+
+impl<E: Effect> TypeOfEffect<E> {
+    pub const IT: &'static Self = &Self(PhantomData);
+}
+
+impl<E> Clone for TypeOfEffect<E> {
+    fn clone(&self) -> Self {
+        Self(PhantomData)
+    }
+}
+
+impl<E: Effect> EffectType for TypeOfEffect<E> {
+    type Value = E;
+    type Request = E::Request;
+    type Answer = E::Answer;
+
+    fn name(&self) -> &str {
+        type_name::<E>()
+    }
+
+    fn service(&self) -> &str {
+        E::SERVICE
+    }
+
+    fn timeout(&self) -> Duration {
+        E::TIMEOUT
+    }
+
+    fn read(&self, stored: &[u8], upgrades: &Upgrades) -> Result<E, Loss> {
+        upgrades.read_whole(stored)
+    }
+
+    fn request(&self, effect: &E) -> E::Request {
+        effect.request()
+    }
+
+    fn judge(&self, answer: &E::Answer) -> Finding {
+        E::judge(answer)
+    }
+
+    fn try_later(&self, answer: &E::Answer) -> bool {
+        E::try_later(answer)
+    }
+
+    fn lookup(&self, effect: &E, key: &str) -> Option<E::Request> {
+        effect.lookup(key)
+    }
+
+    fn judge_lookup(&self, effect: &E, answer: &E::Answer) -> Finding {
+        effect.judge_lookup(answer)
     }
 }

@@ -12,7 +12,7 @@ use twinrun_proto::limits::KEY_BYTES;
 use crate::Key;
 
 /// Gives the schemas of one handler's input and result, as JSON text.
-pub(crate) type Describe = fn(&mut Schemas) -> (String, String);
+pub(crate) type Describe = dyn Fn(&mut Schemas) -> (String, String) + Send + Sync;
 
 /// One type may have two schemas: a field with a default is optional in an input, and always
 /// present in a result. So a type `Amount` is named `InputAmount` or `ResultAmount`, which also

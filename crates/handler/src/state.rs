@@ -1,19 +1,16 @@
 //! An entity's state, as its handlers see it.
 
 use std::any::TypeId;
-use std::cell::{Cell, RefMut};
-use std::ops::{Deref, DerefMut};
+use std::cell::Cell;
+use std::marker::PhantomData;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinrun_proto::json;
-use twinrun_proto::limits::STATE_BYTES;
 
-use crate::error::{Error, Result, panic_text};
-use crate::invocation::Invocation;
-use crate::lossless::carried::{self, Fields};
-use crate::lossless::{self, Loss, Upgrades};
+use crate::error::{Error, Result};
+use crate::lossless::{self, Upgrades};
+use crate::runtime::StateType;
 
 /// The state of one type of entity. It is stored as JSON, and starts as its `Default`.
 ///
@@ -80,115 +77,55 @@ thread_local! {
     static NEEDS_UPGRADE: Cell<Option<TypeId>> = const { Cell::new(None) };
 }
 
-/// `None` unless there are carried fields. A later schema carries none along, so that it can remove or
-/// rename them as it does any other field.
-#[inline]
-pub(crate) fn carried_fields<S: State>(
-    schema: u32,
-    stored: &[u8],
-) -> Option<Result<Fields<'_>, Loss>> {
-    (carried::is_marked(stored) && schema == S::SCHEMA).then(|| Fields::of::<S>(stored))
+/// A [`State`] as the runtime knows it.
+pub(crate) struct TypeOfState<S>(PhantomData<fn() -> S>);
+
+impl<S: State> TypeOfState<S> {
+    pub const IT: &'static Self = &Self(PhantomData);
 }
 
-/// What to store in place of `encoded`, if this build or the `earlier` schema and state has carried fields.
-#[inline]
-pub(crate) fn with_carried_fields<S: State>(
-    encoded: &[u8],
-    earlier: Option<(u32, &[u8])>,
-) -> Option<Result<Vec<u8>, Loss>> {
-    let fields = earlier
-        .and_then(|(schema, stored)| carried_fields::<S>(schema, stored))
-        .or_else(|| (!S::CARRIED.is_empty()).then(|| Ok(Fields::default())))?;
-    Some(fields.and_then(|fields| fields.into_text_to_store(encoded, S::CARRIED)))
-}
-
-/// Whether dropping this stored text loses nothing. A user's `PartialEq` cannot tell, as it may leave
-/// fields out.
-#[cold]
-pub(crate) fn is_text_of_default<S: State>(stored: &[u8]) -> bool {
-    json::encode(&S::default()).is_ok_and(|text| match with_carried_fields::<S>(&text, None) {
-        None => text == stored,
-        Some(marked) => marked.is_ok_and(|text| text == stored),
-    })
-}
-
-#[inline(always)]
-pub(crate) fn decode<S: State>(schema: u32, stored: &[u8], upgrades: &Upgrades) -> Result<S> {
-    match carried_fields::<S>(schema, stored) {
-        None => decode_whole(schema, stored, upgrades),
-        Some(Ok(fields)) => decode_whole(schema, &fields.into_text_to_read(), upgrades),
-        Some(Err(loss)) => Err(unreadable::<S>(schema, loss)),
+impl<S> Clone for TypeOfState<S> {
+    fn clone(&self) -> Self {
+        Self(PhantomData)
     }
 }
 
-fn decode_whole<S: State>(schema: u32, stored: &[u8], upgrades: &Upgrades) -> Result<S> {
-    let read = || upgrades.read::<S, S>(stored, lossless::read_state).map_err(Error::retry);
-    let migrate = || {
-        let migrated = S::migrate_text(schema, str::from_utf8(stored)?);
-        if NEEDS_UPGRADE.take() == Some(TypeId::of::<S>()) { read() } else { migrated }
-    };
-    let decoded = catch_unwind(|| if schema == S::SCHEMA { read() } else { migrate() })
-        .unwrap_or_else(|panic| {
-            Err(Error::retry(format_args!("it panicked: {}", panic_text(&*panic))))
-        });
-    decoded.map_err(|error| unreadable::<S>(schema, error.message()))
-}
+impl<S: State> StateType for TypeOfState<S> {
+    type Value = S;
+    type FieldName = &'static str;
 
-/// A corrected build may be able to read it, so the ID is not used up.
-#[cold]
-fn unreadable<S: State>(schema: u32, cause: impl std::fmt::Display) -> Error {
-    Error::retry(format_args!("cannot read {} state of schema {schema}: {cause}", S::TYPE))
-}
-
-/// Fails if this build could not store the state again even as it reads it, which is no handler's fault.
-#[cold]
-pub(crate) fn check_storable<S: State>(
-    schema: u32,
-    stored: &[u8],
-    upgrades: &Upgrades,
-) -> Result<()> {
-    let state: S = decode(schema, stored, upgrades)?;
-    let bytes_to_store = || -> Result<usize, Loss> {
-        let text = json::encode(&state)?;
-        lossless::check_stored(&state, &text)?;
-        let carrying = with_carried_fields::<S>(&text, Some((schema, stored))).transpose()?;
-        Ok(carrying.map_or(text.len(), |text| text.len()))
-    };
-    let why = match bytes_to_store() {
-        Err(loss) => loss.to_string(),
-        Ok(bytes) if bytes > STATE_BYTES => format!("it would have {bytes} bytes"),
-        Ok(_) => return Ok(()),
-    };
-    Err(Error::retry(format_args!(
-        "this build cannot store the {} state that it read: {why}",
+    fn name(&self) -> &str {
         S::TYPE
-    )))
-}
-
-/// Sole access to the entity's state. Changes are held until the handler commits.
-pub struct StateGuard<'a, S> {
-    pub(crate) state: RefMut<'a, S>,
-    pub(crate) invocation: &'a Invocation,
-}
-
-impl<S> Deref for StateGuard<'_, S> {
-    type Target = S;
-
-    fn deref(&self) -> &S {
-        &self.state
     }
-}
 
-impl<S> DerefMut for StateGuard<'_, S> {
-    fn deref_mut(&mut self) -> &mut S {
-        // Dropping the change in silence would let the author believe that it was made.
-        self.invocation.refuse_in_query("change its state");
-        &mut self.state
+    fn schema(&self) -> u32 {
+        S::SCHEMA
     }
-}
 
-impl<S> Drop for StateGuard<'_, S> {
-    fn drop(&mut self) {
-        self.invocation.turn.wake_waiters();
+    fn is_shared(&self) -> bool {
+        S::SHARED
+    }
+
+    fn carried(&self) -> &[&'static str] {
+        S::CARRIED
+    }
+
+    fn fields(&self) -> Option<&[&'static str]> {
+        lossless::fields_of::<S>()
+    }
+
+    fn default(&self) -> S {
+        S::default()
+    }
+
+    #[inline]
+    fn read(&self, schema: u32, stored: &[u8], upgrades: &Upgrades) -> Result<S> {
+        if schema != S::SCHEMA {
+            let migrated = S::migrate_text(schema, str::from_utf8(stored)?);
+            if NEEDS_UPGRADE.take() != Some(TypeId::of::<S>()) {
+                return migrated;
+            }
+        }
+        upgrades.read::<S, S>(stored, lossless::read_state).map_err(Error::retry)
     }
 }

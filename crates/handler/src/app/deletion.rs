@@ -2,9 +2,8 @@
 
 use twinrun_proto::deletion::HANDLER;
 
-use super::App;
+use super::{App, json_input, storing};
 use crate::context::Handler;
-use crate::input;
 use crate::invocation::Invoker;
 use crate::state::State;
 
@@ -16,12 +15,6 @@ impl App {
     /// still run, and so do postings to it, starting from the `Default` state.
     #[must_use]
     pub fn deletion<S: State>(self, handler: impl Handler<S, (), Output = ()>) -> Self {
-        self.register(
-            HANDLER,
-            Invoker::Deletion,
-            false,
-            (input::json_input, super::check_input::<()>()),
-            handler,
-        )
+        self.register(HANDLER, Invoker::Deletion, json_input, handler, storing::<()>)
     }
 }

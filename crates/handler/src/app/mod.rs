@@ -6,7 +6,7 @@ mod services;
 
 use std::any::TypeId;
 use std::collections::BTreeMap;
-use std::pin::Pin;
+use std::convert::identity;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -16,18 +16,18 @@ use serde::de::DeserializeOwned;
 use twinrun_proto::catalog::{Catalog, Signature};
 use twinrun_proto::deletion::DELETED;
 use twinrun_proto::names::check_identifier;
+use twinrun_proto::outcome::Ending;
 use twinrun_proto::{BuildId, Name};
 
-use self::sample::check_input;
-use crate::context::{Bounced, Context, Handler, Infallible, Posting};
-use crate::effect_lookup;
-use crate::input::{self, Decode};
-use crate::invocation::Invoker;
-use crate::invocation::registry::{CheckInput, EntityType, Entry, Registry, Start};
-use crate::lossless::{Upgrade, Upgrades, carried};
-use crate::outside::{Effect, Outcome};
-use crate::schemas::{Describe, Schemas};
-use crate::state::{self, State};
+use crate::context::{Context, Handler, Infallible, Posting};
+use crate::input::read_clients;
+use crate::invocation::registry::{EntityType, Registry};
+use crate::lossless::{Upgrade, Upgrades};
+use crate::outside::{Effect, Outcome, TypeOfEffect};
+use crate::runtime::state_type::{check_carried_names, check_storable};
+use crate::runtime::{Bounced, Invoker, NamedHandler, Runtime, StateType};
+use crate::schemas::Schemas;
+use crate::state::{State, TypeOfState};
 
 /// Every handler that a worker serves. Clones share one registry.
 ///
@@ -54,7 +54,7 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, I>,
     ) -> Self {
-        self.register(name, Invoker::Send, true, (input::json_input, check_input::<I>()), handler)
+        self.register(name, Invoker::Send, json_input, handler, |it| storing::<I>(it).public())
     }
 
     /// Like [`Self::public`], and `GET /v1/openapi.json` also gives callers the schemas of the
@@ -81,7 +81,7 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, I>,
     ) -> Self {
-        self.register(name, Invoker::Query, false, (input::query_input, None), handler)
+        self.register(name, Invoker::Query, |it| it.clients_input(read_clients), handler, identity)
     }
 
     /// Like [`Self::query`], with schemas as for [`Self::public_with_schema`].
@@ -97,15 +97,15 @@ impl App {
         self.query(name, handler).describe::<S>(name, Schemas::describe::<I, H::Output>)
     }
 
-    fn describe<S: State>(mut self, name: &str, describe: Describe) -> Self {
-        self.registered::<S>(name).describe = Some(describe);
-        self
-    }
-
-    fn registered<S: State>(&mut self, name: &str) -> &mut Entry {
+    fn describe<S: State>(
+        mut self,
+        name: &str,
+        describe: fn(&mut Schemas) -> (String, String),
+    ) -> Self {
         let entity_type = Arc::make_mut(&mut self.0).types.get_mut(S::TYPE);
         let entry = entity_type.and_then(|it| it.handlers.get_mut(name));
-        entry.expect("it was just registered")
+        entry.expect("it was just registered").describe = Some(Arc::new(describe));
+        self
     }
 
     /// Adds a handler that only sends, calls and timers may invoke.
@@ -115,7 +115,7 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, I>,
     ) -> Self {
-        self.register(name, Invoker::Send, false, (input::json_input, check_input::<I>()), handler)
+        self.register(name, Invoker::Send, json_input, handler, storing::<I>)
     }
 
     /// Adds a handler that only [`Context::post`] may invoke.
@@ -125,8 +125,7 @@ impl App {
         name: &'static str,
         handler: impl Posting<S, I>,
     ) -> Self {
-        let input = (input::json_input as Decode<I>, check_input::<I>());
-        self.register(name, Invoker::Posting, false, input, Infallible(handler))
+        self.register(name, Invoker::Posting, json_input::<I>, Infallible(handler), storing::<I>)
     }
 
     /// Adds a handler that hears that one of the entity's sends was declined.
@@ -136,13 +135,8 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, Bounced<I>>,
     ) -> Self {
-        self.register(
-            name,
-            Invoker::Bounce,
-            false,
-            (input::bounce_input, check_input::<I>()),
-            handler,
-        )
+        let input = |runtime: &Runtime| runtime.bounce_input(Upgrades::read_whole);
+        self.register(name, Invoker::Bounce, input, handler, storing::<I>)
     }
 
     /// Adds a handler that hears, once, whether an effect was performed.
@@ -152,11 +146,10 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, Outcome<E>>,
     ) -> Self {
-        let input = (input::outcome_input as Decode<_>, check_input::<E>());
-        let mut app =
-            self.with_effect::<E>().register(name, Invoker::Outcome, false, input, handler);
-        app.registered::<S>(name).look_up = Some(Arc::new(effect_lookup::start::<S, E>));
-        app
+        let input = |it: &Runtime| it.outcome_input(TypeOfEffect::IT).map(Outcome::from);
+        self.register(name, Invoker::Outcome, input, handler, |it| {
+            it.of_effect(TypeOfEffect::<E>::IT)
+        })
     }
 
     /// Adds a handler that makes up for an inline effect whose invocation never committed.
@@ -166,13 +159,10 @@ impl App {
         name: &'static str,
         handler: impl Handler<S, Outcome<E>>,
     ) -> Self {
-        self.with_effect::<E>().register(
-            name,
-            Invoker::Repair,
-            false,
-            (input::repair_input, check_input::<E>()),
-            handler,
-        )
+        let input = |it: &Runtime| it.repair_input(TypeOfEffect::IT).map(Outcome::from);
+        self.register(name, Invoker::Repair, input, handler, |it| {
+            it.of_effect(TypeOfEffect::<E>::IT)
+        })
     }
 
     /// Adds the hook that rewrites stored JSON which a `T` cannot read whole. It runs only on such
@@ -197,53 +187,62 @@ impl App {
         self.0
     }
 
+    /// Adds a handler of an entity type that need not be a Rust type. See [`runtime`](crate::runtime).
+    #[doc(hidden)]
+    #[must_use]
+    pub fn handler<T: StateType>(
+        mut self,
+        of: &T,
+        NamedHandler { entry, effect }: NamedHandler,
+    ) -> Self {
+        let (kind, name, schema) = (of.name(), entry.name.clone(), of.schema());
+        assert!(is_schema(schema), "cannot register {kind}: a schema must be below 2^31 - 1");
+        let valid = check_identifier("entity type", kind).and(match entry.invoker {
+            Invoker::Deletion => Ok(()),
+            _ => check_identifier("handler", &name),
+        });
+        valid.unwrap_or_else(|error| panic!("cannot register {kind}/{name}: {error}"));
+        check_carried_names(of)
+            .unwrap_or_else(|why| panic!("cannot register {kind}: in State::CARRIED, {why}"));
+
+        let (registry, state, checked) =
+            (Arc::make_mut(&mut self.0), TypeId::of::<T>(), of.clone());
+        let entity_type = registry.types.entry(kind.into()).or_insert_with(|| EntityType {
+            state,
+            schema,
+            check_state: Arc::new(move |schema, stored, upgrades| {
+                check_storable(&checked, schema, stored, upgrades)
+            }),
+            handlers: HashMap::default(),
+        });
+        let is_same = (entity_type.state, entity_type.schema) == (state, schema);
+        assert!(is_same, "two state types are both called {kind}");
+        let earlier = entity_type.handlers.insert(name.as_str().into(), entry);
+        assert!(earlier.is_none(), "{kind}/{name} is registered twice");
+        registry.effects.extend(effect);
+        self
+    }
+
     fn register<S: State, I: 'static, H: Handler<S, I>>(
         mut self,
         name: &'static str,
         invoker: Invoker,
-        public: bool,
-        (decode, check_input): (Decode<I>, Option<CheckInput>),
+        input: fn(&Runtime) -> Result<I, Box<Ending>>,
         handler: H,
+        complete: impl FnOnce(NamedHandler) -> NamedHandler,
     ) -> Self {
-        const { assert!(S::SCHEMA < DELETED - 1, "a schema must be below 2^31 - 1") };
-        let valid = check_identifier("entity type", S::TYPE).and(match invoker {
-            Invoker::Deletion => Ok(()),
-            _ => check_identifier("handler", name),
-        });
-        valid.unwrap_or_else(|error| panic!("cannot register {}/{name}: {error}", S::TYPE));
-        carried::check_names::<S>(S::CARRIED)
-            .unwrap_or_else(|why| panic!("cannot register {}: in State::CARRIED, {why}", S::TYPE));
-
-        let start: Arc<Start> = Arc::new(move |invocation| {
+        const { assert!(is_schema(S::SCHEMA), "a schema must be below 2^31 - 1") };
+        let named = NamedHandler::new(name, invoker, move |runtime| {
             let handler = handler.clone();
-            // With the memory at hand first, the future is built in place and not copied.
-            let room = Box::new_uninit();
-            let future = Box::write(room, async move {
-                let input = decode(&invocation)?;
-                let cx = Context::new(invocation);
+            async move {
+                let input = input(&runtime)?;
+                let cx = Context::new(runtime);
                 let result = handler.call(cx.clone(), input).await;
                 cx.conclude(result)
-            });
-            Pin::from(future)
+            }
         });
-
-        let registry = Arc::make_mut(&mut self.0);
-        let state = TypeId::of::<S>();
-        let new = || EntityType {
-            state,
-            schema: S::SCHEMA,
-            check_state: state::check_storable::<S>,
-            handlers: HashMap::default(),
-        };
-        let entity_type = registry.types.entry(S::TYPE).or_insert_with(new);
-        assert!(entity_type.state == state, "two state types are both called {}", S::TYPE);
-        let earlier = entity_type.handlers.insert(
-            name,
-            Entry { invoker, public, describe: None, start, look_up: None, check_input },
-        );
-        assert!(earlier.is_none(), "{}/{name} is registered twice", S::TYPE);
-        registry.names.entry((TypeId::of::<H>(), invoker)).or_insert(name.into());
-        self
+        Arc::make_mut(&mut self.0).names.entry((TypeId::of::<H>(), invoker)).or_insert(name.into());
+        self.handler(TypeOfState::<S>::IT, complete(named))
     }
 
     /// What a worker of this build tells callers about its public handlers.
@@ -256,16 +255,16 @@ impl App {
                 .handlers
                 .iter()
                 .filter(|(_, it)| it.public || it.invoker == Invoker::Query);
-            public.extend(entries.map(|(name, entry)| ((*kind, *name), entry)));
+            public.extend(entries.map(|(name, entry)| ((&**kind, &**name), entry)));
         }
         let mut schemas = Schemas::new();
         let handlers = public.into_iter().map(|((kind, name), entry)| Signature {
             entity_type: kind.into(),
             handler: name.into(),
             is_query: entry.invoker == Invoker::Query,
-            schemas: entry.describe.map(|describe| describe(&mut schemas)),
+            schemas: entry.describe.as_ref().map(|describe| describe(&mut schemas)),
         });
-        let entity_types = self.0.types.keys().map(|kind| Name::from(*kind)).collect();
+        let entity_types = self.0.types.keys().map(|kind| Name::from(&**kind)).collect();
         let handler_names = self.0.types.iter().flat_map(|(kind, entity_type)| {
             entity_type.handlers.keys().map(move |name| format!("{kind}/{name}").as_str().into())
         });
@@ -279,4 +278,19 @@ impl App {
             state_schemas: self.state_schemas(),
         }
     }
+}
+
+const fn is_schema(number: u32) -> bool {
+    number < DELETED - 1
+}
+
+fn json_input<I: Serialize + DeserializeOwned + 'static>(
+    runtime: &Runtime,
+) -> Result<I, Box<Ending>> {
+    runtime.input(read_clients, Upgrades::read_whole)
+}
+
+/// For a handler whose input is stored as an `I`.
+fn storing<I: Serialize + DeserializeOwned + 'static>(handler: NamedHandler) -> NamedHandler {
+    handler.reading_stored(Upgrades::read_whole::<I>)
 }

@@ -2,24 +2,17 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use twinrun_proto::deployment::StateSchemas;
 use twinrun_proto::sample::{StoredAs, StoredValue};
 
 use super::App;
 use crate::error::{message, panic_text};
-use crate::invocation::registry::{CheckInput, EffectType};
-use crate::lossless;
+use crate::invocation::registry::RegisteredEffect;
 use crate::wire::WireType;
-
-pub(super) fn check_input<T: Serialize + DeserializeOwned + 'static>() -> Option<CheckInput> {
-    Some(|text, upgrades| upgrades.read::<T, T>(text, lossless::read).map(drop))
-}
 
 impl App {
     pub(super) fn state_schemas(&self) -> StateSchemas {
-        self.0.types.iter().map(|(kind, it)| ((*kind).into(), it.schema)).collect()
+        self.0.types.iter().map(|(kind, it)| ((**kind).into(), it.schema)).collect()
     }
 
     /// Fails at the first value that this build could not use, with its entity and the path in it.
@@ -35,7 +28,7 @@ impl App {
     fn read_stored(&self, value: &StoredValue) -> Result<(), String> {
         let (bytes, upgrades) = (&value.bytes, self.upgrades());
         let entity_type = self.0.types.get(value.entity.kind());
-        let read_wire = |service: &str, wire: fn(&EffectType) -> &WireType| {
+        let read_wire = |service: &str, wire: fn(&RegisteredEffect) -> &WireType| {
             (self.0.effects.iter().filter(|it| it.service == service))
                 .try_for_each(|effect| (wire(effect).upgraded)(bytes, upgrades).map(drop))
                 .map_err(|why| why.to_string())
@@ -49,7 +42,8 @@ impl App {
                     .map_err(|it| it.message().into())
             }
             StoredAs::Input { handler } => {
-                let check = entity_type.and_then(|it| it.handlers.get(&**handler)?.check_input);
+                let check =
+                    entity_type.and_then(|it| it.handlers.get(&**handler)?.check_input.as_ref());
                 let check = check.ok_or("this build has no such handler; keep it registered")?;
                 check(bytes, upgrades).map_err(|loss| loss.to_string())
             }

@@ -1,24 +1,14 @@
 //! The types in which an application talks to each of its services.
 
-use std::any::type_name;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::App;
 use crate::error::BadWire;
-use crate::invocation::registry::EffectType;
-use crate::outside::Effect;
 use crate::wire::{self, Wire, WireType};
 
 impl App {
-    pub(super) fn with_effect<E: Effect>(mut self) -> Self {
-        let (request, answer) = (WireType::of::<E::Request>(), WireType::of::<E::Answer>());
-        let effect = EffectType { name: type_name::<E>(), service: E::SERVICE, request, answer };
-        Arc::make_mut(&mut self.0).effects.push(effect);
-        self
-    }
-
     /// Fails unless each effect on this service has these types. An effect with types of its own
     /// could read an answer otherwise than the service meant it.
     #[doc(hidden)]
@@ -29,7 +19,7 @@ impl App {
                 ("Answer", effect.answer, WireType::of::<Answer>()),
             ] {
                 if its.id != own.id {
-                    let (effect, its, own) = (effect.name, (its.name)(), (own.name)());
+                    let (effect, its, own) = (&effect.name, (its.name)(), (own.name)());
                     return Err(BadWire::new(format_args!(
                         "its `{role}` is {own}, but that of the effect {effect} is {its}; \
                          give both the same type"

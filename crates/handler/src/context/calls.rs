@@ -1,17 +1,13 @@
 //! Atomic calls: how a handler changes other entities together with its own.
 
-use std::future::{pending, poll_fn};
-use std::rc::Rc;
-use std::task::Poll;
-
 use futures_util::FutureExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinrun_proto::{Entity, json};
+use twinrun_proto::json;
 
 use super::{Context, Handler};
 use crate::error::Declined;
-use crate::invocation::{Invocation, Invoker};
+use crate::runtime::{Invoker, Runtime};
 use crate::state::State;
 
 impl<S: State> Context<S> {
@@ -31,31 +27,17 @@ impl<S: State> Context<S> {
     where
         H::Output: DeserializeOwned + PartialEq,
     {
-        let invocation = self.invocation.clone();
-        let to = invocation.require(Entity::new(T::TYPE, key));
-        let name = invocation.name_of::<H>(Invoker::Send).clone();
-        let body = invocation.encode_checked("a call's input", &input);
-        let start = move |callee: Rc<Invocation>| {
+        let runtime = self.runtime.clone();
+        let (to, name) = (runtime.receiver(T::TYPE, key), runtime.handler_of::<H>(Invoker::Send));
+        let called = runtime.call_by(to, name, &input, move |callee| {
             async move {
-                let input = json::decode(&callee.step.request.body);
-                let cx = Context::new(callee.clone());
-                let result = handler.call(cx.clone(), callee.require(input)).await;
-                cx.conclude(result.inspect(|it| _ = callee.encode_checked("a call's result", it)))
+                let (cx, Runtime(callee)) = (Context::new(callee.clone()), callee);
+                let input = callee.require(json::decode(&callee.step.request.body));
+                let result = handler.call(cx.clone(), input).await;
+                cx.conclude(result.inspect(|it| callee.with_checked("a call's result", it, |_| ())))
             }
             .boxed_local()
-        };
-        async move {
-            let turn = &invocation.turn;
-            turn.ask();
-            poll_fn(
-                |task| if turn.is_granted() { Poll::Ready(()) } else { turn.wait(task.waker()) },
-            )
-            .await;
-            // Without the entity this run is for nothing, but it goes on to find what else it lacks.
-            let Some(ended) = invocation.call_entity(to, (&name, start), body) else {
-                return pending().await;
-            };
-            Ok(invocation.require(json::decode(&ended?)))
-        }
+        });
+        async move { Ok(runtime.0.require(json::decode(&called.await?))) }
     }
 }

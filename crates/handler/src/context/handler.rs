@@ -1,7 +1,6 @@
 //! What makes a function a handler.
 
 use serde::Serialize;
-use twinrun_proto::Entity;
 
 use super::Context;
 use crate::error::Result;
@@ -60,12 +59,4 @@ impl<S, I, H: Posting<S, I>> Handler<S, I> for Infallible<H> {
         self.0.call(cx, input).await;
         Ok(())
     }
-}
-
-/// The input of a bounce handler: a send that its receiver declined.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Bounced<I> {
-    pub to: Entity,
-    pub input: I,
-    pub reason: String,
 }

@@ -7,11 +7,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinrun_proto::timer::TimerId;
 
-use super::{Bounced, Context, Handler, Infallible, Posting};
-use crate::invocation::{HeldSend, Invoker};
+use super::{Context, Handler, Infallible, Posting};
+use crate::runtime::{Bounced, HandlerName, HeldSend, Invoker};
 use crate::state::State;
-
-const INPUT: &str = "a send's input";
 
 impl<S: State> Context<S> {
     /// Invokes `handler` on the entity with this key, exactly once, if this handler commits.
@@ -25,11 +23,8 @@ impl<S: State> Context<S> {
         _handler: H,
         input: I,
     ) -> Sent<'_, S, I> {
-        let invocation = &*self.invocation;
-        let to = invocation.receiver(T::TYPE, key);
-        let handler = invocation.name_of::<H>(Invoker::Send);
-        let held =
-            invocation.with_checked(INPUT, &input, |text| invocation.send(to, handler, text));
+        let to = self.runtime.receiver(T::TYPE, key);
+        let held = self.runtime.send(to, self.runtime.handler_of::<H>(Invoker::Send), &input);
         Sent { held, types: PhantomData }
     }
 
@@ -41,10 +36,8 @@ impl<S: State> Context<S> {
         _handler: H,
         input: I,
     ) {
-        let invocation = &*self.invocation;
-        let to = invocation.receiver_of_posting(T::TYPE, key);
-        let handler = invocation.name_of::<Infallible<H>>(Invoker::Posting);
-        invocation.with_checked(INPUT, &input, |text| invocation.post(to, handler, text));
+        let to = self.runtime.receiver(T::TYPE, key);
+        self.runtime.post(to, self.runtime.handler_of::<Infallible<H>>(Invoker::Posting), &input);
     }
 
     /// Sets a durable timer: invokes `handler` on this entity once `delay` has passed. Keep its ID in
@@ -55,14 +48,19 @@ impl<S: State> Context<S> {
         handler: impl Handler<S, I>,
         input: I,
     ) -> TimerId {
-        self.send(self.key(), handler, input).after(delay).held.timer()
+        self.runtime.send_after(delay, self.name_of(handler), &input)
     }
 
     /// Cancels a timer of this entity if this handler commits. The timer's handler then never
     /// commits, even if it is already due. It does nothing if that has committed, or if the timer
     /// is another entity's.
     pub fn cancel(&self, timer: TimerId) {
-        self.invocation.cancel(timer);
+        self.runtime.cancel(timer);
+    }
+
+    /// `send_after` cannot name its handler's type, as callers may give its other type parameter.
+    fn name_of<H: 'static>(&self, _handler: H) -> HandlerName<'_> {
+        self.runtime.handler_of::<H>(Invoker::Send)
     }
 }
 
@@ -81,7 +79,7 @@ impl<S: State, I> Sent<'_, S, I> {
 
     /// Invokes `handler` on the sender if the receiver declines the send.
     pub fn bounce<H: Handler<S, Bounced<I>>>(self, _handler: H) -> Self {
-        self.held.bounce_to(self.held.invocation().name_of::<H>(Invoker::Bounce));
+        self.held.bounce(self.held.runtime.handler_of::<H>(Invoker::Bounce));
         self
     }
 }

@@ -1,17 +1,9 @@
 //! Reads of shared data.
 
-use std::future::poll_fn;
 use std::rc::Rc;
-use std::task::Poll;
-
-use twinrun_proto::Entity;
-use twinrun_proto::outcome::Ending;
-use twinrun_proto::request::Record;
 
 use super::Context;
-use crate::error::message;
-use crate::invocation::Invocation;
-use crate::state::{self, State};
+use crate::state::{State, TypeOfState};
 
 impl<S: State> Context<S> {
     /// Reads the entity with this key of a [shared](State::SHARED) type, with no lock and no commit on it.
@@ -22,22 +14,6 @@ impl<S: State> Context<S> {
     #[doc(hidden)]
     pub async fn shared<T: State + Sync>(&self, key: &str) -> Rc<T> {
         const { assert!(T::SHARED, "set `const SHARED: bool = true` in this type's `impl State`") };
-        let (invocation, turn) = (&*self.invocation, &self.invocation.turn);
-        let entity = invocation.require(Entity::new(T::TYPE, key));
-        turn.ask();
-        poll_fn(|task| if turn.is_granted() { Poll::Ready(()) } else { turn.wait(task.waker()) })
-            .await;
-        invocation.read_shared(entity, parse)
+        self.runtime.shared(TypeOfState::<T>::IT, key).await
     }
-}
-
-fn parse<T: State>(invocation: &Invocation, Record { schema, value, .. }: &Record) -> T {
-    if *schema > T::SCHEMA {
-        let (kind, known) = (T::TYPE, T::SCHEMA);
-        let why =
-            format_args!("the shared {kind} has schema {schema}, and this build knows {known}");
-        invocation.halt(Ending::LaterSchema { message: message(why) });
-    }
-    state::decode(*schema, value, invocation.registry().upgrades())
-        .unwrap_or_else(|error| invocation.halt(error.into_ending(false)))
 }

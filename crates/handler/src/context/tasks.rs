@@ -25,9 +25,9 @@ impl<S: State> Context<S> {
         &self,
         task: F,
     ) -> impl Future<Output = F::Output> + use<S, F> {
-        self.invocation.call(Call::Spawn, Seal::default(), String::new);
+        self.runtime.0.call(Call::Spawn, Seal::default(), String::new);
         let (sender, receiver) = oneshot::channel();
-        self.invocation.tasks.spawn(Box::pin(async move { drop(sender.send(task.await)) }));
+        self.runtime.0.tasks.spawn(Box::pin(async move { drop(sender.send(task.await)) }));
         async move {
             match receiver.await {
                 Ok(value) => value,
@@ -39,19 +39,7 @@ impl<S: State> Context<S> {
 
     /// Waits within this attempt. For more than a few seconds, use [`Self::send_after`].
     pub fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + use<S> {
-        self.wait(duration, None)
-    }
-
-    fn wait(
-        &self,
-        duration: Duration,
-        timeout: Option<Duration>,
-    ) -> impl Future<Output = ()> + use<S> {
-        let invocation = self.invocation.clone();
-        async move {
-            let until = invocation.clock.get() + duration;
-            invocation.read(Question::Sleep { until, due: until, timeout }).await;
-        }
+        self.runtime.sleep(duration)
     }
 
     /// Gives up on `future` after `duration`. An inline effect keeps its own timeout instead, and
@@ -61,7 +49,7 @@ impl<S: State> Context<S> {
         duration: Duration,
         future: F,
     ) -> impl Future<Output = Result<F::Output, Unavailable>> + use<S, F> {
-        let sleep = self.wait(duration, Some(duration));
+        let sleep = self.runtime.time_out(duration);
         race(async { Ok(future.await) }, async move {
             sleep.await;
             Err(Unavailable::new(format_args!("timed out after {duration:?}")))
@@ -73,7 +61,7 @@ impl<S: State> Context<S> {
         &self,
         work: W,
     ) -> impl Future<Output = T> + use<S, T, W> {
-        let invocation = self.invocation.clone();
+        let invocation = self.runtime.0.clone();
         async move {
             let (sender, mut receiver) = oneshot::channel();
             let work = Box::new(move || {

@@ -11,7 +11,6 @@ mod reads;
 pub(crate) mod registry;
 mod rules;
 mod second_try;
-mod sends;
 mod shared;
 mod tasks;
 mod turn;
@@ -31,10 +30,9 @@ pub(crate) use player::{Outside, Played, Player, Role, Seals};
 use rand_chacha::ChaCha12Rng;
 pub use reads::TaskId;
 pub(crate) use reads::{Question, ShowWire, finding_of};
-pub(crate) use registry::Invoker;
+pub use registry::Invoker;
 use registry::Registry;
 pub(crate) use rules::Rules;
-pub(crate) use sends::HeldSend;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinrun_proto::effect::Salt;
@@ -52,7 +50,7 @@ use crate::error::fail;
 use crate::lossless::{self, Loss};
 
 /// How a handler ended: with a commit, which its invocation holds, or in this other way.
-pub(crate) type Ended = Result<(), Box<Ending>>;
+pub type Ended = Result<(), Box<Ending>>;
 
 /// What all the invocations of one engine share.
 pub(crate) struct Host {
@@ -299,11 +297,6 @@ impl Invocation {
         let result = write(&mut scratch);
         self.writes.borrow_mut().scratch = scratch;
         result
-    }
-
-    #[inline]
-    pub fn name_of<H: 'static>(&self, invoker: Invoker) -> &Name {
-        self.require(self.host.registry.name_of::<H>(invoker))
     }
 
     #[inline]

@@ -8,11 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinrun_proto::effect::{Effect, Ruling};
 use twinrun_proto::tape::{Event, Observed};
-use twinrun_proto::{Seal, Timestamp};
+use twinrun_proto::{Name, Seal, Timestamp};
 
 use super::second_try::LEFT_OPEN;
 use super::{Call, Invocation};
-use crate::outside::Finding;
+use crate::finding::Finding;
 use crate::wire::{Wire, WireType};
 
 /// A lookup, or work on a thread. No two of a worker's are alike.
@@ -20,11 +20,11 @@ use crate::wire::{Wire, WireType};
 pub struct TaskId(pub u64);
 
 /// What an answer that was received at some time proves.
-type Rule = fn(&Bytes, Timestamp) -> Ruling;
+type Rule = dyn Fn(&Bytes, Timestamp) -> Ruling;
 
 pub(crate) enum Question {
     Lookup {
-        service: &'static str,
+        service: Name,
         request: Bytes,
         timeout: Duration,
         answer_limit: usize,
@@ -33,7 +33,7 @@ pub(crate) enum Question {
     },
     Effect {
         effect: Box<Effect>,
-        rule: Rule,
+        rule: Box<Rule>,
         reader: &'static WireType,
         show: ShowWire,
     },
@@ -114,7 +114,10 @@ impl Question {
 }
 
 /// What a handler is told about an inline effect, and the answer that it is shown.
-pub(crate) fn finding_of(observed: &Observed, rule: Rule) -> (Finding, Option<&Bytes>) {
+pub(crate) fn finding_of(
+    observed: &Observed,
+    rule: impl Fn(&Bytes, Timestamp) -> Ruling,
+) -> (Finding, Option<&Bytes>) {
     // The time matters only to the pause before another attempt.
     let judge = |answer, is_sole| Finding::of(rule(answer, Timestamp::default()), is_sole);
     match observed {
@@ -297,7 +300,7 @@ impl Invocation {
             Question::Effect { effect, rule, .. } => {
                 let mut writes = self.writes.borrow_mut();
                 writes.after_effect = true;
-                let (finding, _) = finding_of(observed, *rule);
+                let (finding, _) = finding_of(observed, rule);
                 writes.may_have_paid |= finding != Finding::Refused;
                 writes.note_finding(effect.ordinal, finding);
                 self.reads.borrow_mut().restart_timeouts(self.clock.get());

@@ -20,11 +20,11 @@ use crate::wire::WireType;
 
 #[derive(Clone, Default)]
 pub(crate) struct Registry {
-    pub types: HashMap<&'static str, EntityType>,
+    pub types: HashMap<Box<str>, EntityType>,
     /// Lets a handler name another by its function, so that the compiler checks the input.
     pub names: HashMap<(TypeId, Invoker), Name>,
     pub upgrades: Upgrades,
-    pub effects: Vec<EffectType>,
+    pub effects: Vec<RegisteredEffect>,
     /// The type in which each of this worker's services writes its answers.
     pub answers: HashMap<String, &'static WireType>,
 }
@@ -33,27 +33,28 @@ pub(crate) struct Registry {
 pub(crate) struct EntityType {
     pub state: TypeId,
     pub schema: u32,
-    pub check_state: fn(u32, &[u8], &Upgrades) -> crate::Result<()>,
-    pub handlers: HashMap<&'static str, Entry>,
+    pub check_state: Arc<CheckState>,
+    pub handlers: HashMap<Box<str>, Entry>,
 }
 
 #[derive(Clone)]
 pub(crate) struct Entry {
+    pub name: Name,
     pub invoker: Invoker,
     pub public: bool,
-    pub describe: Option<Describe>,
+    pub describe: Option<Arc<Describe>>,
     pub start: Arc<Start>,
     /// For an outcome handler, what runs in its place when its effect is looked up.
     pub look_up: Option<Arc<Start>>,
     /// `None` if nothing is ever stored for it.
-    pub check_input: Option<CheckInput>,
+    pub check_input: Option<Arc<CheckInput>>,
 }
 
 pub(crate) type Start = dyn Fn(Rc<Invocation>) -> LocalBoxFuture<'static, Ended> + Send + Sync;
 
 /// What may invoke a handler, clients aside.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Invoker {
+pub enum Invoker {
     Send,
     Bounce,
     Outcome,
@@ -64,12 +65,15 @@ pub(crate) enum Invoker {
 }
 
 /// Fails unless a handler can read all of the JSON that is stored for it.
-pub(crate) type CheckInput = fn(&[u8], &Upgrades) -> Result<(), Loss>;
+pub(crate) type CheckInput = dyn Fn(&[u8], &Upgrades) -> Result<(), Loss> + Send + Sync;
+
+/// Fails unless a state of this schema can be read and stored again.
+pub(crate) type CheckState = dyn Fn(u32, &[u8], &Upgrades) -> crate::Result<()> + Send + Sync;
 
 #[derive(Clone)]
-pub(crate) struct EffectType {
-    pub name: &'static str,
-    pub service: &'static str,
+pub(crate) struct RegisteredEffect {
+    pub name: String,
+    pub service: Name,
     pub request: &'static WireType,
     pub answer: &'static WireType,
 }
@@ -124,17 +128,15 @@ impl Registry {
     pub fn name_of<H: 'static>(&self, invoker: Invoker) -> Result<&Name, String> {
         const { assert!(size_of::<H>() == 0, "name a handler by its function, not by a pointer") };
         self.names.get(&(TypeId::of::<H>(), invoker)).ok_or_else(|| {
-            let method = match invoker {
-                Invoker::Send => "internal",
-                Invoker::Bounce => "bounce",
-                Invoker::Outcome => "outcome",
-                Invoker::Repair => "repair",
-                Invoker::Query => "query",
-                Invoker::Posting => "posting",
-                Invoker::Deletion => "deletion",
-            };
-            format!("{} is not registered: add it with App::{method}", type_name::<H>())
+            format!("{} is not registered: add it with App::{}", type_name::<H>(), invoker.method())
         })
+    }
+
+    /// The same for a handler that is known by its name.
+    pub fn name_in(&self, kind: &str, name: &str, invoker: Invoker) -> Result<&Name, String> {
+        let entry = self.types.get(kind).and_then(|it| it.handlers.get(name));
+        let name_if_fit = entry.filter(|it| it.invoker == invoker).map(|it| &it.name);
+        name_if_fit.ok_or_else(|| format!("{kind} has no {} handler {name:?}", invoker.method()))
     }
 
     /// Checks a stored answer that a lookup reads as `reader`. Gives the bytes to read in its place, if a
@@ -153,6 +155,21 @@ impl Registry {
             None => (reader.upgraded)(stored, self.upgrades()),
         };
         upgraded.map_err(|why| why.in_answer_of(service))
+    }
+}
+
+impl Invoker {
+    /// The method of `App` that registers such a handler.
+    fn method(self) -> &'static str {
+        match self {
+            Self::Send => "internal",
+            Self::Bounce => "bounce",
+            Self::Outcome => "outcome",
+            Self::Repair => "repair",
+            Self::Query => "query",
+            Self::Posting => "posting",
+            Self::Deletion => "deletion",
+        }
     }
 }
 

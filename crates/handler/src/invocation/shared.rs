@@ -28,8 +28,6 @@ pub(crate) struct SharedData {
     replayed: RefCell<Reads>,
 }
 
-type Parse<T> = fn(&Invocation, &Record) -> T;
-
 struct Decoded {
     /// Of its record.
     seal: Seal,
@@ -79,7 +77,12 @@ impl SharedData {
 }
 
 impl Invocation {
-    pub fn read_shared<T: Default + 'static>(&self, entity: Entity, parse: Parse<T>) -> Rc<T> {
+    /// `None` if the entity has no state.
+    pub fn read_shared<T: 'static>(
+        &self,
+        entity: Entity,
+        parse: impl FnOnce(&Record) -> T,
+    ) -> Option<Rc<T>> {
         if entity == *self.entity() {
             self.halt(fail(format_args!("{entity} must read its own state with cx.state()")));
         }
@@ -99,7 +102,7 @@ impl Invocation {
         if taped.is_none() && self.calls.is_transcribed() {
             self.host.shared.replayed.borrow_mut().push((entity.clone(), record.cloned()));
         }
-        let state = record.map_or_else(Rc::default, |it| self.decode_shared(&entity, it, parse));
+        let state = record.map(|it| self.decode_shared(&entity, it, parse));
         if taped.is_none() {
             self.writes.borrow_mut().shared.read.push(entity);
         }
@@ -163,12 +166,12 @@ impl Invocation {
         &self,
         entity: &Entity,
         record: &Record,
-        parse: Parse<T>,
+        parse: impl FnOnce(&Record) -> T,
     ) -> Rc<T> {
         if let Some(damage) = self.chance(FaultKind::FlipShared) {
             // As if the bits had flipped in the decoded state, which no seal covers.
             let damaged = Record { value: damage.json(&record.value), ..record.clone() };
-            return Rc::new(parse(self, &damaged));
+            return Rc::new(parse(&damaged));
         }
         let decoded = &self.host.shared.decoded;
         if let Some(Decoded { seal, state }) = decoded.borrow().get(entity)
@@ -180,7 +183,7 @@ impl Invocation {
         if !record.is_intact(entity) {
             self.halt(Ending::BadInput { what: "shared state".into() });
         }
-        let state = Rc::new(parse(self, record));
+        let state = Rc::new(parse(record));
         // Its destructor is the user's code, so nothing stays borrowed for that.
         let latest = Decoded { seal: record.seal, state: state.clone() };
         let earlier = decoded.borrow_mut().insert(entity.clone(), latest);

@@ -10,21 +10,21 @@ use twinrun_proto::request::RecordRef;
 
 use super::{Invocation, text};
 use crate::error::fail;
-use crate::outside::Finding;
+use crate::finding::Finding;
 
 /// A buffer that has grown past this is not kept for the next invocation.
 const KEPT_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Writes {
-    pub(super) sends: HeldSends,
+    pub sends: HeldSends,
     pub effects: Vec<Effect>,
     pub findings: Findings,
     /// Whether an inline effect has been answered.
     pub after_effect: bool,
     /// Whether one of those was not refused.
     pub may_have_paid: bool,
-    pub(super) cancels_timer: bool,
+    pub cancels_timer: bool,
     pub(super) shared: super::shared::Use,
     /// A JSON array that lacks its closing bracket, or nothing.
     events: Vec<u8>,

@@ -5,12 +5,10 @@
 //! value can forge the mark, and every other reader sees an ordinary field.
 
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use twinrun_proto::json;
 
 use super::Loss;
 use super::parts::{Key, Members};
-use super::watch::Notes;
 
 const ONLY_STRUCTS: &str = "only a struct with no flattened field can have carried fields";
 
@@ -27,10 +25,10 @@ pub(crate) struct Fields<'a> {
 }
 
 impl<'a> Fields<'a> {
-    /// Leaves a field unread if it is marked, and a `T` has none of that name or alias.
-    pub fn of<T: DeserializeOwned>(stored: &'a [u8]) -> Result<Self, Loss> {
-        let known = Notes::fields_of::<T>()
-            .ok_or_else(|| Loss(format!("it has a carried field, and {ONLY_STRUCTS}")))?;
+    /// Leaves a field unread if it is marked, and is not among the `known` names and aliases.
+    pub fn of(stored: &'a [u8], known: Option<&[impl AsRef<str>]>) -> Result<Self, Loss> {
+        let known =
+            known.ok_or_else(|| Loss(format!("it has a carried field, and {ONLY_STRUCTS}")))?;
         let mut fields = Self::default();
         let (mut rest, mut marked) = (&stored[1..], Vec::new());
         for (key, value) in serde_json::from_slice::<Members>(stored)? {
@@ -39,7 +37,7 @@ impl<'a> Fields<'a> {
             push_field(&mut marked, " ", &key, value.get());
             let after = rest.strip_prefix(&*marked);
             rest = after.map_or(rest, |after| &after[1..]);
-            match after.is_some() && !known.contains(&&*key.0) {
+            match after.is_some() && !has(known, &key.0) {
                 true => fields.unread.insert(key, value),
                 false => fields.read.insert(key, value),
             };
@@ -53,32 +51,41 @@ impl<'a> Fields<'a> {
     }
 
     /// The build's `encoded` state, with the unread fields back in it. Those and the `named` are marked.
-    pub fn into_text_to_store(self, encoded: &'a [u8], named: &[&str]) -> Result<Vec<u8>, Loss> {
+    pub fn into_text_to_store(
+        self,
+        encoded: &'a [u8],
+        named: &[impl AsRef<str>],
+    ) -> Result<Vec<u8>, Loss> {
         let written: Members = serde_json::from_slice(encoded)
             .map_err(|_| Loss(format!("it is written as no object, and {ONLY_STRUCTS}")))?;
         if let Some(Key(name)) = self.unread.keys().find(|it| written.contains_key(*it)) {
             return Err(Loss::at(name, "is carried along, and this build would overwrite it"));
         }
         let (mut marked, plain): (Members, Members) =
-            written.into_iter().partition(|(key, _)| named.contains(&&*key.0));
+            written.into_iter().partition(|(key, _)| has(named, &key.0));
         marked.extend(self.unread);
         Ok(join(&marked, &plain))
     }
 }
 
-/// Fails unless a `T` both reads and writes a top-level field of each name.
-pub(crate) fn check_names<T: Serialize + DeserializeOwned + Default>(
-    named: &[&str],
+/// Fails unless a type that `reads` these fields, and has this default, both reads and writes a
+/// top-level field of this name.
+pub(crate) fn check_name(
+    name: &str,
+    reads: Option<&[impl AsRef<str>]>,
+    default: &impl Serialize,
 ) -> Result<(), Loss> {
-    named.iter().try_for_each(|name| {
-        let read = Notes::fields_of::<T>().ok_or_else(|| Loss(ONLY_STRUCTS.into()))?;
-        let outline = json::outline(&T::default())?;
-        let written: Members = serde_json::from_str(&outline).unwrap_or_default();
-        if read.contains(name) && written.contains_key(&Key((*name).into())) {
-            return Ok(());
-        }
-        Err(Loss(format!("`{name}` is not the stored name of a top-level field")))
-    })
+    let reads = reads.ok_or_else(|| Loss(ONLY_STRUCTS.into()))?;
+    let outline = json::outline(default)?;
+    let written: Members = serde_json::from_str(&outline).unwrap_or_default();
+    if has(reads, name) && written.contains_key(&Key(name.into())) {
+        return Ok(());
+    }
+    Err(Loss(format!("`{name}` is not the stored name of a top-level field")))
+}
+
+fn has(names: &[impl AsRef<str>], name: &str) -> bool {
+    names.iter().any(|it| it.as_ref() == name)
 }
 
 fn join(marked: &Members, plain: &Members) -> Vec<u8> {

@@ -23,6 +23,7 @@ mod watch;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 use twinrun_proto::json::{self, BadJson};
 
 use self::fingerprint::Fingerprint;
@@ -30,16 +31,20 @@ use self::model::summarize;
 pub(crate) use self::parts::rounded_by_value;
 use self::tree::Tree;
 pub(crate) use self::upgrades::Upgrade;
-pub use self::upgrades::Upgrades;
+pub use self::upgrades::{Upgrades, read_upgraded};
 use self::variants::{AllTagged, Variants};
 use self::watch::Notes;
 
 /// What would be lost, with the path of the field.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub(crate) struct Loss(String);
+pub struct Loss(String);
 
 impl Loss {
+    pub fn new(what: impl std::fmt::Display) -> Self {
+        Self(what.to_string())
+    }
+
     fn at(path: &str, what: impl std::fmt::Display) -> Self {
         match path.trim_start_matches('.') {
             "" => Self(format!("the value {what}")),
@@ -58,6 +63,11 @@ impl From<BadJson> for Loss {
     fn from(error: BadJson) -> Self {
         Self(error.to_string())
     }
+}
+
+/// The names and aliases of a `T`'s own fields. Serde lists none for a struct with a flattened field.
+pub(crate) fn fields_of<T: DeserializeOwned>() -> Option<&'static [&'static str]> {
+    Notes::fields_of::<T>()
 }
 
 /// Checks that [`read`] will accept this text, and give this value back.
@@ -106,6 +116,17 @@ fn compare<T: Serialize>(value: &T, read_back: &T, variants: impl Variants) -> R
     Err(summarize::<Tree>(value, variants)?.difference(&summarize(read_back, variants)?, ""))
 }
 
+impl Upgrades {
+    /// [`read`], with the help of any hook for a `T`.
+    #[inline]
+    pub(crate) fn read_whole<T: Serialize + DeserializeOwned + 'static>(
+        &self,
+        stored: &[u8],
+    ) -> Result<T, Loss> {
+        self.read::<T, T>(stored, read)
+    }
+}
+
 /// Decodes stored text, unless encoding the value again would drop some of it.
 pub(crate) fn read<T: Serialize + DeserializeOwned>(stored: &[u8]) -> Result<T, Loss> {
     read_checking(stored, |_, _| Ok(()))
@@ -121,6 +142,15 @@ pub(crate) fn read_part<T: Serialize + DeserializeOwned>(whole: &[u8]) -> Result
             .or_else(|loss| containment::check(&value, whole, &part).map_err(|_| loss))?;
     }
     Ok(value)
+}
+
+/// The rule of [`read`], for a value that only its two texts show: the `stored` one, and the one that
+/// its reader would write again. No alias or skipped field is known, so none passes.
+pub fn check_containment(stored: &[u8], rewritten: &[u8]) -> Result<(), Loss> {
+    if stored == rewritten {
+        return Ok(());
+    }
+    containment::check::<Box<RawValue>>(&json::decode(rewritten)?, stored, rewritten)
 }
 
 /// Like [`read`], for a value that will be stored again. A build that could not do that refuses it

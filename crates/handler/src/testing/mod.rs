@@ -31,7 +31,8 @@ use twinrun_proto::request::{Origin, Purpose, Record, Request};
 use twinrun_proto::shared::SharedTable;
 use twinrun_proto::{Entity, Name, Seal, Timestamp};
 
-use crate::state::{self, State};
+use crate::runtime::state_type;
+use crate::state::{State, TypeOfState};
 use crate::{App, Wire};
 
 /// Midnight UTC on 1 January 2030.
@@ -223,8 +224,13 @@ impl TestKit {
     pub fn state<S: State>(&self, key: &str) -> S {
         let record = self.records.get(&entity_of::<S>(key)).filter(|it| !it.is_tombstone());
         record.map_or_else(S::default, |record| {
-            state::decode(record.state_schema(), &record.value, self.app.upgrades())
-                .expect("the state is readable")
+            state_type::decode(
+                TypeOfState::IT,
+                record.state_schema(),
+                &record.value,
+                self.app.upgrades(),
+            )
+            .expect("the state is readable")
         })
     }
 
@@ -248,7 +254,7 @@ impl TestKit {
         let entity = entity_of::<S>(key);
         let version = self.records.get(&entity).map_or(1, |record| record.version + 1);
         let mut value = encode(&state).expect("the state has a JSON form");
-        if let Some(marked) = state::with_carried_fields::<S>(&value, None)
+        if let Some(marked) = state_type::with_carried_fields(TypeOfState::<S>::IT, &value, None)
             && schema == S::SCHEMA
         {
             value = marked.expect("the state is an object").into();

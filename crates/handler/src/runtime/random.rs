@@ -8,13 +8,10 @@ use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use twinrun_proto::Seal;
 
-use super::Context;
+use super::Runtime;
 use crate::invocation::Call;
-use crate::state::State;
 
-impl<S: State> Context<S> {
-    /// A random integer, `bool`, array, or float in `0.0..1.0`, from a cryptographic generator.
-    /// Another attempt at the same invocation may draw other values.
+impl Runtime {
     pub fn random<T: Debug>(&self) -> T
     where
         StandardUniform: Distribution<T>,
@@ -22,14 +19,12 @@ impl<S: State> Context<S> {
         self.draw(|source| source.random())
     }
 
-    /// # Panics
-    /// If the range is empty.
     pub fn random_range<T: SampleUniform + Debug>(&self, range: impl SampleRange<T>) -> T {
         self.draw(|source| source.random_range(range))
     }
 
     fn draw<T: Debug>(&self, sample: impl FnOnce(&mut Digesting) -> T) -> T {
-        let invocation = &*self.invocation;
+        let invocation = &*self.0;
         let mut generator = invocation.generator.borrow_mut();
         let generator = generator.get_or_insert_with(|| {
             let seed = [invocation.step.tape.seed, [0; 16]];
