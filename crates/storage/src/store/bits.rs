@@ -4,6 +4,7 @@
 //! than the last, would leave holes that nothing fits. A freed chunk fits the next one exactly.
 
 use serde::{Deserialize, Serialize};
+use twinrun_proto::prefetch;
 
 const CHUNK_WORDS: usize = if cfg!(test) { 4 } else { 8192 };
 
@@ -16,8 +17,18 @@ impl Bits {
     /// The word that holds the bit at `position`.
     #[inline]
     pub fn word_at(&self, position: u64) -> u64 {
+        *self.word_with(position)
+    }
+
+    #[inline]
+    pub fn prefetch(&self, position: u64) {
+        prefetch(self.word_with(position));
+    }
+
+    #[inline]
+    fn word_with(&self, position: u64) -> &u64 {
         let word = (position / 64) as usize;
-        self.chunks[word / CHUNK_WORDS][word % CHUNK_WORDS]
+        &self.chunks[word / CHUNK_WORDS][word % CHUNK_WORDS]
     }
 
     /// The 64 bits from `position`, lowest first. Zeros follow the last bit that was written.

@@ -7,8 +7,6 @@
 //! Two lists merge without a look at the disk, and an entry stays as long as it was: with twice
 //! the runs its run's number takes one more bit, and with twice the buckets its rest takes one less.
 
-use std::hint::black_box;
-
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -108,20 +106,22 @@ impl Locator {
     /// A search misses the cache for its group's start, and then for its sizes and its fields. This
     /// takes all the searches a step at a time, so that the misses overlap.
     pub fn warm(&self, hashes: &[u64]) {
+        let group = |hash| self.shape.split(hash).0 / BUCKETS_PER_GROUP;
+        hashes.iter().for_each(|it| self.starts.prefetch(group(*it) * u64::from(START_BITS)));
         let guess = |&hash: &u64| {
             let (bucket, _) = self.shape.split(hash);
             let group = bucket / BUCKETS_PER_GROUP;
             let (start, end) = (self.start(group), self.start(group + 1));
             (bucket, start + (end - start) * (bucket % BUCKETS_PER_GROUP) / BUCKETS_PER_GROUP)
         };
-        for (bucket, entry) in hashes.iter().map(guess).collect::<smallvec::SmallVec<[_; 64]>>() {
+        for (bucket, entry) in hashes.iter().map(guess) {
             // The guess is a few entries out, so either of two cache lines may be the one.
             for entry in [entry.saturating_sub(GUESS_ERROR), self.entries.min(entry + GUESS_ERROR)]
             {
-                black_box(self.fields.word_at(entry * u64::from(self.shape.field_bits())));
+                self.fields.prefetch(entry * u64::from(self.shape.field_bits()));
             }
-            black_box(self.sizes.word_at(entry + bucket));
-            black_box(self.sizes.word_at((entry + bucket).saturating_sub(2 * BUCKETS_PER_GROUP)));
+            self.sizes.prefetch(entry + bucket);
+            self.sizes.prefetch((entry + bucket).saturating_sub(2 * BUCKETS_PER_GROUP));
         }
     }
 

@@ -3,12 +3,12 @@
 //! Each row lies in a *cell*, whose size is rounded up. A row that changes size mostly stays in its
 //! cell, or else takes one that another row has left, so a page is seldom packed again.
 
-use std::hint::black_box;
 use std::mem;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
 use twinrun_proto::disk::{Hasher, Key};
+use twinrun_proto::prefetch_at;
 
 use super::row::{self, Decoded};
 
@@ -26,6 +26,7 @@ const GENERATION: u32 = 3;
 /// Ends a list of free cells.
 const NO_CELL: u32 = u32::MAX;
 const GROWTH_BYTES_MIN: usize = 1024;
+const USUAL_ROW_BYTES: usize = 96;
 
 /// What [the cache](super::state_cache) remembers of each row.
 #[derive(Clone, Copy, Default)]
@@ -117,11 +118,10 @@ impl Page {
         self.slots.find(slot_hash(hash), |_| true)
     }
 
-    /// Loads the cache lines of a typical row.
+    /// Starts loading the cache lines of a typical row, and does not wait for them.
     #[inline]
     pub fn warm(&self, slot: u32) {
-        let start = (slot & OFFSET) as usize;
-        black_box([start, start + 63].map(|at| self.packed[at.min(self.packed.len() - 1)]));
+        prefetch_at(self.packed.as_ptr().wrapping_add((slot & OFFSET) as usize), USUAL_ROW_BYTES);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], Value<'_>, Marks)> {
