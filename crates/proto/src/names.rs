@@ -3,9 +3,10 @@
 use std::fmt;
 
 use compact_str::CompactString;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::cursor::{Put, as_text};
 use crate::limits;
 
 /// A short string. Up to 24 bytes need no allocation.
@@ -81,8 +82,20 @@ pub fn is_portable_key(key: &str) -> bool {
 }
 
 /// A type and a key, such as `account/alice`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub struct Entity(Name);
+
+/// Text and bytes are encoded alike, and [`as_text`] checks a name in a fifth of the time.
+impl<'de> Deserialize<'de> for Entity {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            return Name::deserialize(from).map(Self);
+        }
+        let name = as_text(Deserialize::deserialize(from)?);
+        name.map(Self::decoded).ok_or_else(|| de::Error::custom("a name is not UTF-8"))
+    }
+}
 
 impl Entity {
     #[inline]
@@ -168,7 +181,11 @@ impl InvocationId {
     }
 
     pub fn of_name(entity: &str, idempotency_key: &str) -> Self {
-        Self(crate::seal::unique(&(0u8, entity, idempotency_key)))
+        Self(crate::seal::unique_of_written(|out| {
+            out.push(0);
+            out.put_bytes(entity.as_bytes());
+            out.put_bytes(idempotency_key.as_bytes());
+        }))
     }
 
     /// It names the query only while that runs, and is never used up.
@@ -246,5 +263,23 @@ pub struct BuildId(#[serde(with = "crate::word")] pub u64);
 impl fmt::Display for BuildId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)
+    }
+}
+
+#[test]
+fn an_id_is_the_hash_of_the_encoded_entity_and_key() {
+    for key in ["k", &"é".repeat(100)] {
+        let encoded = crate::seal::unique(&(0u8, "account/ann", key));
+        assert_eq!(InvocationId::of_name("account/ann", key).0, encoded);
+    }
+}
+
+#[test]
+fn an_entity_is_decoded_as_text_is() {
+    use crate::codec::{decode, encode};
+
+    for name in [&b"a/b"[..], "account/é".as_bytes(), b"account/\xff", b"a\xc3"] {
+        let encoded = encode(&name);
+        assert_eq!(decode(&encoded).ok(), decode(&encoded).ok().map(Entity::decoded));
     }
 }

@@ -24,13 +24,21 @@ impl Positions {
 
     /// Returns false if the position was already in the set.
     pub fn insert(&mut self, position: u64) -> bool {
-        if let Some(last) = self.0.last_mut().filter(|last| last.end == position) {
-            last.end = position.saturating_add(1);
-            return true;
+        let Some(next) = position.checked_add(1) else { return true };
+        let after = self.0.partition_point(|it| it.start <= position);
+        let (before, later) = self.0.split_at_mut(after);
+        let joins_later = later.first_mut().filter(|it| it.start == next);
+        match (before.last_mut().filter(|it| it.end >= position), joins_later) {
+            (Some(before), _) if before.end > position => return false,
+            (Some(before), None) => before.end = next,
+            (None, Some(later)) => later.start = position,
+            (None, None) => self.0.insert(after, position..next),
+            (Some(before), Some(later)) => {
+                before.end = later.end;
+                self.0.remove(after);
+            }
         }
-        let is_new = !self.contains(position);
-        self.insert_range(position..position.saturating_add(1));
-        is_new
+        true
     }
 
     pub fn insert_range(&mut self, range: Range<u64>) {

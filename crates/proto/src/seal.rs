@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::codec::{with_encoded, with_written};
+use crate::codec::{encode_into, with_encoded, with_written};
 
 /// Two libraries compute the same XXH3. One is quicker up to this length. The other takes nearly half
 /// as many instructions beyond it, where it uses the widest vectors that the processor has.
@@ -107,7 +107,13 @@ impl<T: Serialize> Sealed<T> {
 
 /// A 128-bit name for a value, which nobody can make collide with another's.
 pub(crate) fn unique(value: &impl Serialize) -> [u8; 16] {
-    let hash = with_encoded(value, blake3::hash);
+    unique_of_written(|out| encode_into(value, out))
+}
+
+/// The same, for the value whose encoding `write` appends.
+#[inline]
+pub(crate) fn unique_of_written(write: impl FnOnce(&mut Vec<u8>)) -> [u8; 16] {
+    let hash = with_written(write, blake3::hash);
     *hash.as_bytes().first_chunk().expect("a BLAKE3 hash has 32 bytes")
 }
 

@@ -18,7 +18,7 @@ use crate::interventions::intervene;
 use crate::output::{Answer, AnyStatement};
 use crate::rows::AfterCut;
 use crate::sends::{self, Control, Cursors, Inbox, Outbox, Timers};
-use crate::turns::{CommitLogs, Turns, check_crew};
+use crate::turns::{CommitLogs, LastCommit, Turns, check_crew};
 use crate::{
     audit, deletion, fences, history, keys, last_cut, lost_time, policies, reruns, shared, split,
 };
@@ -41,7 +41,7 @@ pub fn apply<'e>(
     items: ArenaVec<'e, ItemRef<'e>>,
 ) -> Result<u64, Damaged> {
     warm(cx, arena, &items);
-    let (inbox, view) = (Inbox::new(cursors, arena), ViewRow::default());
+    let (inbox, view) = (Inbox::new(cursors, arena, cx.tables.hasher()), ViewRow::default());
     let logs = CommitLogs { history, timers: Timers::default() };
     let mut parts = Parts { cx, arena, inbox, outbox, logs, split, view, voided: 0 };
     for item in items {
@@ -136,9 +136,10 @@ impl<'e> Parts<'_, 'e> {
                 return all.iter().try_for_each(|_| self.tolerate_void(Err(Halt::Void(why))));
             }
         }
+        let last = &mut LastCommit::default();
         for turn in all {
             let Self { cx, inbox, outbox, arena, logs, .. } = self;
-            let result = Turns { cx, inbox, outbox, arena }.turn(logs, attestors, turn);
+            let result = Turns { cx, inbox, outbox, arena }.turn(logs, attestors, turn, last);
             self.tolerate_void(result)?;
         }
         Ok(())

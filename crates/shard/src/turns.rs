@@ -20,6 +20,7 @@ use twinrun_proto::version::Version;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{BuildId, Entity, Seal, ShardId, codec};
 
+use crate::address::EntityRef;
 use crate::admitted::Admitted;
 use crate::context::{Context, Halt, ensure};
 use crate::effects::Effects;
@@ -45,6 +46,14 @@ pub struct CommitLogs<'a> {
     pub timers: Timers,
 }
 
+/// What a turn has left for the next one of its item, which is often of the same entity.
+#[derive(Default)]
+pub struct LastCommit<'e> {
+    /// `None` unless the last turn that read a state has committed.
+    entity: Option<EntityRef<'e>>,
+    state: State,
+}
+
 /// The shard and the position of each send of a commit that is not delayed.
 type Undelayed = SmallVec<[(ShardId, u64); 1]>;
 
@@ -55,14 +64,18 @@ impl<'e> Turns<'_, 'e> {
         logs: &mut CommitLogs,
         attestors: &Attestors,
         turn: &'e TurnRef<'e>,
+        last: &mut LastCommit<'e>,
     ) -> Result<(), Halt> {
         let admitted = &self.admit(&turn.subject, turn.retried)?;
         ensure(!admitted.is_blocked(), "the entity is held or lent")?;
         if let Some(send) = &admitted.send {
             self.inbox.check_order(self.cx, send)?;
         }
-        let state = &mut State::default();
-        self.cx.tables.fill_state(admitted.subject.entity, state)?;
+        let (entity, state) = (admitted.subject.entity, &mut last.state);
+        if !last.entity.take().is_some_and(|it| it.hash == entity.hash && it.name == entity.name) {
+            *state = State::default();
+            self.cx.tables.fill_state(entity, state)?;
+        }
         let input = admitted.input(state, self.cx);
         check_attestations(attestors, admitted, input, turn.outcome, turn.attestations)?;
 
@@ -72,6 +85,8 @@ impl<'e> Turns<'_, 'e> {
         }
         if let Some(Purpose::Outcome(key)) = admitted.subject.purpose()
             && admitted.suspended().is_none()
+            // Admitting it has marked any call of a discarded handler as a rerun.
+            && admitted.added_rerun.is_some()
             && self.effects().call_off_if_discarded(key, turn.outcome)?
         {
             return Ok(self.end_send(admitted)?);
@@ -90,7 +105,10 @@ impl<'e> Turns<'_, 'e> {
         }
         match &mut CommitRef::of(turn.outcome, self.arena) {
             Some(commit) => {
-                self.commit(logs, admitted, state, commit, (attestors.build, &attestors.crew))
+                self.commit(logs, admitted, state, commit, (attestors.build, &attestors.crew))?;
+                (state.version, state.seal) = (commit.record.version, commit.record.seal);
+                last.entity = Some(entity);
+                Ok(())
             }
             None => self.end_without_commit(logs, admitted, state.version, attestors, turn),
         }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::commits::Cause;
+use crate::cursor::as_text;
 use crate::stream::Epoch;
 use crate::{Entity, Name, Seal, ShardId, Timestamp};
 
@@ -40,11 +41,14 @@ impl Identity {
     /// In a history, this follows the name of the part's handler, which has no control character.
     pub fn appended_to(&self, handler: &str) -> String {
         let (mut text, Decision { at, parts, send }) = (String::with_capacity(64), &self.decision);
-        _ = write!(text, "{handler}\n{:x}", at.0);
+        text.extend([handler, "\n"]);
+        push_digits::<16>(at.0, 1, &mut text);
         if let Some(CallId(id)) = self.id {
-            _ = write!(text, "-{:016x}", id.0);
+            text.push('-');
+            push_digits::<16>(id.0, 16, &mut text);
         }
-        _ = write!(text, " {parts}");
+        text.push(' ');
+        push_digits::<10>((*parts).into(), 1, &mut text);
         if let Some((to, content)) = send {
             _ = write!(text, " {:x} {to}", content.0);
         }
@@ -66,6 +70,18 @@ impl Identity {
         let send = words.next().map(Entity::decoded).zip(content);
         Some(Self { decision: Decision { at, parts, send }, id })
     }
+}
+
+/// As `write!` with zeros up to the `least` width, at a fifth of its cost.
+#[inline]
+fn push_digits<const BASE: u64>(mut number: u64, least: usize, text: &mut String) {
+    let mut digits = [b'0'; 20];
+    let mut first = digits.len();
+    while number > 0 {
+        first -= 1;
+        (digits[first], number) = (b"0123456789abcdef"[(number % BASE) as usize], number / BASE);
+    }
+    text.push_str(as_text(&digits[first.min(digits.len() - least)..]).expect("digits are ASCII"));
 }
 
 /// An invocation that makes an atomic call, named so that a repeat of it has the same name.
@@ -248,4 +264,14 @@ fn an_identity_reads_back_from_behind_its_handler() {
         }
     }
     assert_eq!(Identity::split_off("pay"), ("pay", None));
+}
+
+#[test]
+fn an_identity_is_written_as_the_standard_formatter_would() {
+    for number in [0, 9, 10, 0xabc, 1 << 32, u64::MAX] {
+        let (at, parts) = (Timestamp(number), number as u32);
+        let decision = Decision { at, parts, send: None };
+        let identity = Identity { decision, id: Some(CallId(Seal(number))) };
+        assert_eq!(identity.appended_to("pay"), format!("pay\n{number:x}-{number:016x} {parts}"));
+    }
 }

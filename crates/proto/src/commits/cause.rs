@@ -2,7 +2,7 @@
 
 use super::Rerun;
 use crate::Name;
-use crate::cursor::Put;
+use crate::cursor::{Put, as_text};
 use crate::stream::PendingSend;
 use crate::version::Version;
 
@@ -118,25 +118,25 @@ impl<'a> Cause<'a> {
 
     /// Its text in a row of the entity `holder`. A send's holder is its sender.
     pub fn text(self, holder: &str) -> Name {
-        let as_name = |text: &[u8]| Name::from_utf8_lossy(text);
-        crate::codec::with_written(|out| self.put_text(holder, out), as_name)
+        let as_name = |text: &[u8]| as_text(text).expect("a token's length is ASCII").into();
+        crate::codec::with_written(|out| self.held_by(holder).put_text(out), as_name)
     }
 
     /// Appends the encoding of an optional [`Self::text`], with no allocation.
     #[inline]
     pub fn put(cause: Option<Self>, holder: &str, out: &mut Vec<u8>) {
         out.push(cause.is_some().into());
-        if let Some(cause) = cause {
+        if let Some(cause) = cause.map(|it| it.held_by(holder)) {
             let token = cause.token.map_or(0, |token| 2 + token.len());
-            let origin = cause.origin_for(holder).map_or(0, |origin| 1 + origin.len());
+            let origin = cause.origin.map_or(0, |origin| 1 + origin.len());
             let rerun = cause.rerun.map_or(0, |_| Rerun::TEXT_BYTES);
             out.put_varint((rerun + token + cause.idempotency_key.len() + origin) as u64);
-            cause.put_text(holder, out);
+            cause.put_text(out);
         }
     }
 
-    #[inline]
-    fn put_text(self, holder: &str, out: &mut Vec<u8>) {
+    #[inline(always)]
+    fn put_text(self, out: &mut Vec<u8>) {
         if let Some(rerun) = self.rerun {
             out.extend_from_slice(rerun.text().as_bytes());
         }
@@ -145,7 +145,7 @@ impl<'a> Cause<'a> {
             out.extend_from_slice(token.as_bytes());
         }
         out.extend_from_slice(self.idempotency_key.as_bytes());
-        if let Some(origin) = self.origin_for(holder) {
+        if let Some(origin) = self.origin {
             out.push(Self::SEPARATOR as u8);
             out.extend_from_slice(origin.as_bytes());
         }
@@ -153,8 +153,11 @@ impl<'a> Cause<'a> {
 
     /// The holder's own name is left out.
     #[inline]
-    fn origin_for(self, holder: &str) -> Option<&'a str> {
-        self.origin.map(|origin| if origin == holder { "" } else { origin })
+    fn held_by(self, holder: &str) -> Self {
+        Self {
+            origin: self.origin.map(|origin| if origin == holder { "" } else { origin }),
+            ..self
+        }
     }
 }
 

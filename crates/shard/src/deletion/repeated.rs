@@ -66,7 +66,7 @@ fn close_with_state(
     if schema & DELETED == 0 {
         state.links.clear();
     }
-    cx.tables.replace_state(located, &state, &codec::encode(&closed));
+    cx.tables.replace_state(located, &mut state, &codec::encode(&closed));
     crate::shared::review(cx, outbox, entity)?;
 
     let slot = cx.tables.open(&ClosureKey(entity.as_str()))?;
@@ -95,7 +95,7 @@ fn write_tombstone(
     let mut state = cx.tables.state(located)?;
     begin(cx, outbox, (entity.clone(), None), &commit, &mut state.links)?;
     history.append(cx, entity.as_str(), None, &commit, &mut state.links)?;
-    cx.tables.replace_state(located, &state, commit.encoded_record);
+    cx.tables.replace_state(located, &mut state, commit.encoded_record);
     Ok(())
 }
 

@@ -5,7 +5,7 @@ use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::{Seal, ShardId, Timestamp};
 
 use super::time_index;
-use crate::rows::PageId;
+use crate::rows::{ExtentKey, PageId};
 use crate::sum::{key_seal, row_digest};
 use crate::tables::Tables;
 
@@ -30,10 +30,11 @@ pub fn note_page(
     (page, now): (PageId, Timestamp),
     (digest, bytes): (Seal, usize),
 ) -> Result<(), Damaged> {
-    let mut extent = tables.extent(page.shard)?;
+    let mut slot = tables.open(&ExtentKey(page.shard))?;
+    let extent = slot.row.get_or_insert(Extent::new(page.shard));
     if extent.counted == page.number {
-        add_page(tables, &mut extent, (digest, bytes), now)?;
-        tables.set_extent(&extent)?;
+        add_page(tables, extent, (digest, bytes), now)?;
+        tables.save(&slot);
     }
     Ok(())
 }

@@ -55,17 +55,16 @@ impl<'a> CommitRef<'a> {
         let mut rest = start;
         let (record, encoded_record) = (record(&mut rest)?, rest.since(start));
         let (handler, events, result) = (rest.text()?, rest.bytes()?, rest.bytes()?);
-        let count = rest.count()?;
-        let mut sends = ArenaVec::with_capacity_in(count.min(16), arena);
-        for _ in 0..count {
-            sends.push(OutgoingRef::read(&mut rest)?);
-        }
+        let sends: &[_] = match rest.count()? {
+            0 => &[],
+            1 => std::slice::from_ref(arena.alloc(OutgoingRef::read(&mut rest)?)),
+            count => OutgoingRef::read_many(&mut rest, count, arena)?,
+        };
         let effects_and_findings = if rest.skip([0; 4]) { None } else { Some(rest.decode()?) };
         let _calls = rest.word()?;
         if !rest.0.is_empty() {
             return None;
         }
-        let sends = sends.into_bump_slice();
         Some(Self {
             record,
             encoded_record,
@@ -87,6 +86,15 @@ impl<'a> OutgoingRef<'a> {
         let (call, delay) = (rest.since(start), rest.or_default::<_, 1>()?);
         let bounce = rest.optional_text()?;
         Some(Self { encoded: rest.since(start), to, handler, call, delay, bounce })
+    }
+
+    #[inline(never)]
+    fn read_many(rest: &mut Cursor<'a>, count: usize, arena: &'a Bump) -> Option<&'a [Self]> {
+        let mut sends = ArenaVec::with_capacity_in(count.min(16), arena);
+        for _ in 0..count {
+            sends.push(Self::read(rest)?);
+        }
+        Some(sends.into_bump_slice())
     }
 
     /// Appends the [`PendingSend`](twinrun_proto::stream::PendingSend) that this becomes.

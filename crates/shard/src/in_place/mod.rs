@@ -17,5 +17,5 @@ pub use twinrun_proto::cursor::{Cursor, Put, malformed};
 
 pub use self::commit::{CommitRef, Committed, put_links, read_links, record};
 pub use self::items::{Decoded, EntryRef, ItemRef, TurnRef};
-pub use self::sends::{BatchRef, ContentRef, ProvenBatchRef, QueuedRef, SendRef, put_queued};
+pub use self::sends::{BatchRef, ContentRef, Line, ProvenBatchRef, QueuedRef, SendRef, put_queued};
 pub use self::subject::{OriginRef, SubjectRef};

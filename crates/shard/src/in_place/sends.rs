@@ -1,9 +1,11 @@
 //! Sends, the batches that carry them, and their rows.
 
+use std::hash::Hash;
+
 use bumpalo::Bump;
 use bytes::Bytes;
 use twinrun_proto::commits::{Cause, Rerun};
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, Hasher, Key};
 use twinrun_proto::proof::{Proof, Statement};
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{Batch, Content, Epoch, PendingSend, Predecessor, SendId, StreamId};
@@ -11,7 +13,7 @@ use twinrun_proto::version::Version;
 use twinrun_proto::{Seal, Timestamp, codec};
 
 use super::cursor::{Cursor, Put, malformed};
-use crate::rows::Parked;
+use crate::rows::{BookKey, InLineKey, Parked};
 
 /// A [`PendingSend`] that borrows from its encoding.
 #[derive(Clone, Copy)]
@@ -83,6 +85,30 @@ impl<'a> SendRef<'a> {
 
     pub fn to_pending(self) -> PendingSend {
         codec::decode(self.encoded).expect("it has been read")
+    }
+}
+
+/// The sends from one entity to another, named by the raw key of their [`InLineKey::Last`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Line<'a>(pub Key<'a>);
+
+impl<'a> Line<'a> {
+    #[inline]
+    pub fn of(send: &SendRef, hasher: Hasher, arena: &'a Bump) -> Self {
+        const LAST: u8 = 0;
+        let write = |key: &mut Vec<u8>| {
+            key.extend_from_slice(&[<InLineKey as BookKey>::PREFIX, LAST]);
+            key.put_bytes(send.to.as_bytes());
+            key.put_bytes(send.from.as_bytes());
+        };
+        Self(hasher.key(codec::with_written(write, |key| arena.alloc_slice_copy(key))))
+    }
+}
+
+impl Hash for Line<'_> {
+    #[inline]
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        state.write_u64(self.0.hash);
     }
 }
 

@@ -13,7 +13,7 @@ use twinrun_proto::{InvocationId, Name, NodeId, Seal, ShardId, Timestamp, codec}
 use super::*;
 use crate::entry::{Entry, Item, Receiving, Turn};
 use crate::rig::{self, account};
-use crate::rows::{Links, PageId, Parked, Queued, Retry, Unacknowledged};
+use crate::rows::{InLineKey, Key, Links, PageId, Parked, Queued, Retry, Unacknowledged};
 
 fn outgoing() -> impl Strategy<Value = Outgoing> {
     let parts = ("\\PC{1,40}", "\\PC*", any::<(Vec<u8>, Option<u32>, Option<String>)>());
@@ -236,6 +236,8 @@ read.put_pending("account/a", cause.as_deref().map(of_key), is_direct, &mut copi
         assert_eq!(written(|out| put_queued(id, read, since, parked.as_ref(), out)), row);
         assert_eq!((read.from, read.to, read.handler), (send.from.as_str(), send.to.as_str(), &*send.handler));
         assert_eq!((read.purpose, read.bounce, read.is_direct), (send.purpose, send.bounce.as_deref(), send.is_direct));
+        let line = Line::of(read, Default::default(), &arena);
+        assert_eq!(line.0.bytes, &InLineKey::Last { to: read.to, from: read.from }.raw()[..]);
 
         let mut subject = send.into_request(id).subject;
         assert!(SubjectRef::of(&subject, Default::default(), &arena).is_request_of(read));

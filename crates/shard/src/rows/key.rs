@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use twinrun_proto::disk::{Damaged, Row, Table};
 use twinrun_proto::{Entity, codec};
 
-pub type RawKey = SmallVec<[u8; 32]>;
+pub type RawKey = SmallVec<[u8; 48]>;
 
 /// A key, which also says what kind of row it finds.
 pub trait Key {
@@ -46,7 +46,11 @@ impl<K: BookKey> Key for K {
     const TABLE: Table = Table::Metadata;
 
     fn raw(&self) -> RawKey {
-        codec::with_encoded(&(K::PREFIX, self), RawKey::from_slice)
+        let (key, mut bytes) = ((K::PREFIX, self), [0; _]);
+        match postcard::to_slice(&key, &mut bytes).map(|it| it.len()) {
+            Ok(length) => RawKey::from_buf_and_len(bytes, length),
+            Err(_) => codec::with_encoded(&key, RawKey::from_slice),
+        }
     }
 
     fn entity(row: &K::Row) -> Option<&Entity> {

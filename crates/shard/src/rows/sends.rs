@@ -151,6 +151,13 @@ pub struct ReleasedKey(pub ShardId);
 pub struct QueuedKey(pub SendId);
 
 impl QueuedKey {
+    /// Its encoding, by which it sorts.
+    #[inline]
+    pub(crate) fn bytes(&self) -> ([u8; 2], [u8; 2], [u8; 8], [u8; 8]) {
+        let SendId { stream: StreamId { from, to, epoch }, position } = self.0;
+        (to.0.to_be_bytes(), from.0.to_be_bytes(), position.to_be_bytes(), epoch.0.to_le_bytes())
+    }
+
     /// How the keys start of the sends that were addressed to this shard.
     pub(crate) fn prefix_of(shard: ShardId) -> [u8; 3] {
         let [high, low] = shard.0.to_be_bytes();
@@ -160,9 +167,7 @@ impl QueuedKey {
 
 impl Serialize for QueuedKey {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let SendId { stream: StreamId { from, to, epoch }, position } = self.0;
-        let key = (to.0.to_be_bytes(), from.0.to_be_bytes(), position.to_be_bytes(), epoch);
-        key.serialize(serializer)
+        self.bytes().serialize(serializer)
     }
 }
 

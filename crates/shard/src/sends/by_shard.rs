@@ -1,11 +1,36 @@
 //! The state of a shard's streams. Nearly every entry changes it, so it is read from its rows once.
 
+use smallvec::SmallVec;
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::Damaged;
 
+/// Finds a shard's place in a list with no search, as a search's end is never predicted.
+#[derive(Default)]
+pub struct Places(SmallVec<[Option<u16>; 32]>);
+
+impl Places {
+    #[inline]
+    pub fn get(&self, shard: ShardId) -> Option<usize> {
+        self.0.get(Self::index(shard)).copied()?.map(usize::from)
+    }
+
+    /// A place beyond the number of shards that there can be is not kept.
+    pub fn set(&mut self, shard: ShardId, place: usize) {
+        let index = Self::index(shard);
+        self.0.resize(self.0.len().max(index + 1), None);
+        self.0[index] = place.try_into().ok();
+    }
+
+    /// The directory has the highest number, and comes first.
+    #[inline]
+    fn index(shard: ShardId) -> usize {
+        shard.0.wrapping_add(1).into()
+    }
+}
+
 pub struct ByShard<T> {
-    shards: Vec<ShardId>,
-    /// In the same order, each with whether it is among the `touched`.
+    places: Places,
+    /// Each with whether it is among the `touched`.
     values: Vec<(T, bool)>,
     /// In the order in which this entry first used them. Verdicts depend on that order, so it must
     /// not depend on what a replica has kept from earlier entries.
@@ -14,13 +39,13 @@ pub struct ByShard<T> {
 
 impl<T> Default for ByShard<T> {
     fn default() -> Self {
-        Self { shards: Vec::new(), values: Vec::new(), touched: Vec::new() }
+        Self { places: Places::default(), values: Vec::new(), touched: Vec::new() }
     }
 }
 
 impl<T> ByShard<T> {
     pub fn get(&self, shard: ShardId) -> Option<&T> {
-        Some(&self.values[self.position(shard)?].0)
+        Some(&self.values[self.places.get(shard)?].0)
     }
 
     #[inline]
@@ -29,7 +54,7 @@ impl<T> ByShard<T> {
         shard: ShardId,
         read: impl FnOnce() -> Result<T, Damaged>,
     ) -> Result<&mut T, Damaged> {
-        let at = self.position(shard).map_or_else(|| self.add(shard, read), Ok)?;
+        let at = self.places.get(shard).map_or_else(|| self.add(shard, read), Ok)?;
         let (value, is_touched) = &mut self.values[at];
         if !std::mem::replace(is_touched, true) {
             self.touched.push(at);
@@ -47,11 +72,6 @@ impl<T> ByShard<T> {
         self.touched.drain(..).for_each(|at| self.values[at].1 = false);
     }
 
-    #[inline]
-    fn position(&self, shard: ShardId) -> Option<usize> {
-        self.shards.iter().position(|it| *it == shard)
-    }
-
     #[cold]
     fn add(
         &mut self,
@@ -59,7 +79,7 @@ impl<T> ByShard<T> {
         read: impl FnOnce() -> Result<T, Damaged>,
     ) -> Result<usize, Damaged> {
         self.values.push((read()?, false));
-        self.shards.push(shard);
-        Ok(self.shards.len() - 1)
+        self.places.set(shard, self.values.len() - 1);
+        Ok(self.values.len() - 1)
     }
 }

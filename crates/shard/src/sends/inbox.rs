@@ -3,7 +3,7 @@
 use bumpalo::Bump;
 use twinrun_proto::admin::Mark;
 use twinrun_proto::commits::Rerun;
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, Hasher};
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Conclusion, End, Statement};
 use twinrun_proto::request::{Bounce, Purpose};
@@ -53,8 +53,8 @@ pub struct Inbox<'e> {
 }
 
 impl<'e> Inbox<'e> {
-    pub fn new(Cursors(cursors): &'e mut Cursors, arena: &'e Bump) -> Self {
-        Self { cursors, queue: Queue::new(arena), reports: Vec::new() }
+    pub fn new(Cursors(cursors): &'e mut Cursors, arena: &'e Bump, hasher: Hasher) -> Self {
+        Self { cursors, queue: Queue::new(arena, hasher), reports: Vec::new() }
     }
 
     /// The queued send that a turn claims to have run.
@@ -93,7 +93,7 @@ impl<'e> Inbox<'e> {
                 return Ok(true);
             }
         }
-        Ok(self.queue.still_fresh().any(|(_, send)| is_it(&send.to_pending())))
+        Ok(self.queue.still_fresh().any(|it| is_it(&it.send.to_pending())))
     }
 
     /// Ends a send that has committed, or that had nothing to do.
@@ -232,7 +232,7 @@ impl<'e> Inbox<'e> {
     pub fn store_fresh_sends(&mut self, cx: &mut Context) -> Result<(), Damaged> {
         self.finish_lines(cx)?;
         self.queue.finish_entry(cx);
-        self.queue = Queue::new(self.queue.arena());
+        self.queue = Queue::new(self.queue.arena(), cx.tables.hasher());
         Ok(())
     }
 

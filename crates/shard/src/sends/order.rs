@@ -9,64 +9,47 @@
 //! missing, as for sends that release 0.3 or earlier has queued, the send may run.
 
 use twinrun_proto::Entity;
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::stream::SendId;
 use twinrun_proto::version::Version;
 
 use super::inbox::Inbox;
-use super::queue::{Received, has_order};
+use super::queue::{Fresh, Received, has_order};
 use crate::context::{Context, Halt, ensure};
-use crate::in_place::SendRef;
+use crate::in_place::{Line, SendRef};
 use crate::rows::{InLine, InLineKey, Key, Queued, QueuedKey};
 
 impl<'e> Inbox<'e> {
-    /// A parked send has given up its place, so it waits for none, and none waits for it.
+    /// For a send to an entity of this shard. A parked one has given up its place, so it waits for none,
+    /// and none waits for it.
     #[inline]
     pub fn check_order(&mut self, cx: &mut Context, received: &Received) -> Result<(), Halt> {
         let Received { id, send, .. } = *received;
         if !is_ordered(cx, id, send) || received.parked().is_some() {
             return Ok(());
         }
-        let mut next = match received.is_row() {
-            true => named_by(cx, &InLineKey::Before(id))?,
-            false => self.before(cx, id, send)?,
-        };
+        let mut next = before(cx, id, received.fresh())?;
         let mut later = id;
         // A new leader runs the rows in the order of their keys. That is the order of their arrival
         // too, unless a forced recovery has set a stream back.
-        while let Some(before) = next
-            && QueuedKey(before).raw() < QueuedKey(later).raw()
+        while let Some(earlier) = next
+            && QueuedKey(earlier).bytes() < QueuedKey(later).bytes()
         {
-            later = before;
-            let waits = self.waits(cx, before)?;
+            later = earlier;
+            let waits = self.waits(cx, earlier)?;
             ensure(!waits, "a send that passes an earlier one between the same entities")?;
             if cx.entry.version < Version::UNBROKEN_SEND_ORDER
-                || self.queue.in_turn.contains(&before)
+                || self.queue.in_turn.contains(&earlier)
             {
                 break;
             }
-            next = self.before(cx, before, send)?;
+            next = before(cx, earlier, self.queue.find_fresh(earlier))?;
         }
         // Otherwise each send of a long run would look at all those before it.
         if later != id {
             self.queue.in_turn.insert(id);
         }
         Ok(())
-    }
-
-    /// The send before `id`, which is between the same entities as `send`.
-    #[inline]
-    fn before(
-        &mut self,
-        cx: &mut Context,
-        id: SendId,
-        send: &SendRef,
-    ) -> Result<Option<SendId>, Damaged> {
-        match self.queue.fresh_before(id) {
-            None => named_by(cx, &InLineKey::Before(id)),
-            Some(None) => named_by(cx, &last_of(send)),
-            Some(in_this_entry) => Ok(in_this_entry),
-        }
     }
 
     fn waits(&mut self, cx: &mut Context, id: SendId) -> Result<bool, Damaged> {
@@ -76,24 +59,20 @@ impl<'e> Inbox<'e> {
     /// Links the sends that this entry leaves in the queue, and unlinks those that it has taken out.
     pub fn finish_lines(&mut self, cx: &mut Context) -> Result<(), Damaged> {
         for at in 0..self.queue.removed_rows.len() {
-            let (id, last) = self.queue.removed_rows[at];
-            self.leave_line(cx, id, &last)?;
+            let (id, line) = self.queue.removed_rows[at];
+            self.leave_line(cx, id, line)?;
         }
-        for (id, send) in self.queue.still_fresh() {
-            if is_ordered(cx, id, send) {
-                join_line(cx, id, send.to, send.from)?;
+        for Fresh { id, send, line, .. } in self.queue.still_fresh() {
+            // A new shard queues sends before it has inherited the lines that they would join.
+            if is_ordered(cx, *id, send) && cx.layout().owns_name(send.to) {
+                join_line(cx, *id, send.to, *line)?;
             }
         }
         Ok(())
     }
 
     /// For a send whose row was removed or parked. This entry may since have handed its entity over.
-    fn leave_line(
-        &mut self,
-        cx: &mut Context,
-        id: SendId,
-        last: &InLineKey,
-    ) -> Result<(), Damaged> {
+    fn leave_line(&mut self, cx: &mut Context, id: SendId, line: Line) -> Result<(), Damaged> {
         let mut earlier =
             unlink(cx, id)?.filter(|_| cx.entry.version >= Version::UNBROKEN_SEND_ORDER);
         while let Some(InLine { send, .. }) = earlier
@@ -101,7 +80,7 @@ impl<'e> Inbox<'e> {
         {
             earlier = unlink(cx, send)?;
         }
-        let last = cx.tables.open_with(last, InLineKey::decode)?;
+        let last = cx.tables.open_at(Table::Metadata, line.0, InLineKey::decode)?;
         if last.row.as_ref().is_some_and(|it| it.send == id) {
             cx.tables.replace(&last, earlier.as_ref());
         } else if let Some(earlier) = earlier {
@@ -119,7 +98,9 @@ pub fn link_early_sends(cx: &mut Context) -> Result<(), Damaged> {
     for row in cx.tables.book_under(&QueuedKey::prefix_of(cx.entry.shard))? {
         let Queued { id, send, parked, .. } = QueuedKey::decode(&row.value)?;
         if parked.is_none() && send.purpose.is_ordered() && cx.layout().owns(&send.to) {
-            join_line(cx, id, send.to.as_str(), send.from.as_str())?;
+            let (to, from) = (send.to.as_str(), send.from.as_str());
+            let key = InLineKey::Last { to, from }.raw();
+            join_line(cx, id, to, Line(cx.tables.hasher().key(&key)))?;
         }
     }
     Ok(())
@@ -133,26 +114,26 @@ fn unlink(cx: &mut Context, id: SendId) -> Result<Option<InLine>, Damaged> {
 }
 
 /// For a send that becomes a row, and is not parked.
-fn join_line(cx: &mut Context, id: SendId, to: &str, from: &str) -> Result<(), Damaged> {
-    let last = cx.tables.open(&InLineKey::Last { to, from })?;
+fn join_line(cx: &mut Context, id: SendId, to: &str, line: Line) -> Result<(), Damaged> {
+    let last = cx.tables.open_hashed::<InLineKey>(line.0)?;
     let own = cx.tables.open(&InLineKey::Before(id))?;
     cx.tables.replace(&own, last.row.as_ref());
     cx.tables.replace(&last, Some(&InLine { send: id, to: Entity::decoded(to) }));
     Ok(())
 }
 
-/// A new shard queues sends before it has inherited the lines that they would join.
 #[inline]
 fn is_ordered(cx: &mut Context, id: SendId, send: &SendRef) -> bool {
-    cx.entry.version >= Version::CHECKED_SEND_ORDER
-        && has_order(id, send)
-        && cx.layout().owns_name(send.to)
+    cx.entry.version >= Version::CHECKED_SEND_ORDER && has_order(id, send)
 }
 
-fn last_of<'a>(send: &SendRef<'a>) -> InLineKey<'a> {
-    InLineKey::Last { to: send.to, from: send.from }
-}
-
-fn named_by(cx: &mut Context, key: &InLineKey) -> Result<Option<SendId>, Damaged> {
-    Ok(cx.tables.get(key)?.map(|it| it.send))
+/// The send before `id` in its line. `fresh` is that send, if this entry took it.
+#[inline]
+fn before(cx: &mut Context, id: SendId, fresh: Option<&Fresh>) -> Result<Option<SendId>, Damaged> {
+    let link = match fresh.map(|it| (it.before.get(), it.line)) {
+        Some((Some(in_this_entry), _)) => return Ok(Some(in_this_entry.id)),
+        Some((None, Line(last))) => cx.tables.get_hashed::<InLineKey>(last)?,
+        None => cx.tables.get(&InLineKey::Before(id))?,
+    };
+    Ok(link.map(|it| it.send))
 }

@@ -39,7 +39,7 @@ use crate::rows::{
     KeyWindowKey, LaterCallKey, Layout, LayoutKey, LoanKey, LostCallKey, PoliciesKey, RawKey,
     StrikesKey, UndatedDoubtKey, decode,
 };
-use crate::sum::{Sum, row_digest};
+use crate::sum::{Sum, key_seal, row_digest};
 
 // Seeded alike in every process, so that a simulation replays exactly.
 pub(crate) type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
@@ -147,10 +147,15 @@ impl Tables {
     }
 
     pub fn layout(&mut self) -> Result<Arc<Layout>, Damaged> {
+        self.borrow_layout().cloned()
+    }
+
+    #[inline]
+    fn borrow_layout(&mut self) -> Result<&Arc<Layout>, Damaged> {
         if self.layout.is_none() {
             self.layout = Some(self.get(&LayoutKey)?.map_or(self.unsplit.clone(), Arc::new));
         }
-        Ok(self.layout.clone().expect("it was just read"))
+        Ok(self.layout.as_ref().expect("it was just read"))
     }
 
     pub(crate) fn set_layout(&mut self, layout: Layout) -> Result<(), Damaged> {
@@ -204,9 +209,16 @@ impl Tables {
     /// This, `open` and `list` take a row of the book for absent if its entity is in the other half
     /// of a split. So no timer, effect or send is ever acted on by both halves.
     pub fn get<K: Key>(&mut self, key: &K) -> Result<Option<K::Row>, Damaged> {
-        let row =
-            self.read_bytes(K::TABLE, &key.raw(), |value| value.map(K::decode).transpose())?;
-        self.unless_foreign::<K>(row?)
+        self.get_hashed::<K>(self.hasher.key(&key.raw()))
+    }
+
+    /// The same, by a raw key that has been hashed already.
+    #[inline]
+    pub(crate) fn get_hashed<K: Key>(&mut self, key: disk::Key) -> Result<Option<K::Row>, Damaged> {
+        match self.read(K::TABLE, key, |value| value.map(K::decode))? {
+            Some(row) => self.unless_foreign::<K>(Some(row?)),
+            None => Ok(None),
+        }
     }
 
     /// A row as the store has it, whoever it belongs to.
@@ -220,7 +232,12 @@ impl Tables {
     }
 
     pub(crate) fn open<K: Key>(&mut self, key: &K) -> Result<Slot<K::Row>, Damaged> {
-        let mut slot = self.open_with(key, K::decode)?;
+        self.open_hashed::<K>(self.hasher.key(&key.raw()))
+    }
+
+    /// The same, by a raw key that has been hashed already.
+    pub(crate) fn open_hashed<K: Key>(&mut self, key: disk::Key) -> Result<Slot<K::Row>, Damaged> {
+        let mut slot = self.open_at(K::TABLE, key, K::decode)?;
         slot.row = self.unless_foreign::<K>(slot.row)?;
         // A foreign row gets no digest, so that saving the slot as it is deletes nothing.
         slot.digest = if slot.row.is_some() { slot.digest } else { 0 };
@@ -234,8 +251,17 @@ impl Tables {
         key: &K,
         read: impl FnOnce(&[u8]) -> Result<R, Damaged>,
     ) -> Result<Slot<R>, Damaged> {
-        let raw = key.raw();
-        let Address { table, key, seal } = self.address(K::TABLE, &raw);
+        self.open_at(K::TABLE, self.hasher.key(&key.raw()), read)
+    }
+
+    #[inline]
+    pub(crate) fn open_at<R>(
+        &mut self,
+        table: Table,
+        key: disk::Key,
+        read: impl FnOnce(&[u8]) -> Result<R, Damaged>,
+    ) -> Result<Slot<R>, Damaged> {
+        let (seal, raw) = (key_seal(table, key.bytes), RawKey::from_slice(key.bytes));
         let (digest, row) =
             self.read(table, key, |value| (row_digest(seal, value), value.map(read)))?;
         Ok(Slot { table, hash: key.hash, key: raw, seal, digest, row: row.transpose()? })
@@ -553,7 +579,7 @@ impl Tables {
     }
 
     fn is_foreign<K: Key>(&mut self, row: &K::Row) -> Result<bool, Damaged> {
-        K::entity(row).map_or(Ok(false), |entity| Ok(!self.layout()?.owns(entity)))
+        K::entity(row).map_or(Ok(false), |entity| Ok(!self.borrow_layout()?.owns(entity)))
     }
 
     fn address<'a>(&self, table: Table, key: &'a [u8]) -> Address<'a> {

@@ -122,8 +122,8 @@ impl Tables {
 
     /// Writes this encoded record, and `state`'s links, over the row that `state` was read from.
     #[inline]
-    pub(crate) fn replace_state(&mut self, entity: EntityRef, state: &State, record: &[u8]) {
-        self.write(entity.address(), state.digest, |row| {
+    pub(crate) fn replace_state(&mut self, entity: EntityRef, state: &mut State, record: &[u8]) {
+        (_, state.digest) = self.write(entity.address(), state.digest, |row| {
             row.extend_from_slice(record);
             in_place::put_links(&state.links, row);
         });
