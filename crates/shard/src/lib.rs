@@ -113,6 +113,8 @@ pub struct ShardState {
     head: Head,
     /// The entries after the head, in order.
     pub pending: VecDeque<Applied>,
+    /// Of the entries that this replica has just logged as the leader, in order.
+    pub proposed: VecDeque<entry::Unpacked>,
     cached: Cached,
     counting: tally::Counting,
     /// The latest, with the child that it is for, until it is taken.
@@ -141,6 +143,7 @@ impl ShardState {
             lookahead: Lookahead::default(),
             head,
             pending,
+            proposed: VecDeque::new(),
             cached,
             counting,
             fork,
@@ -178,8 +181,9 @@ impl ShardState {
         is_leader: bool,
     ) -> Result<&Applied, Damaged> {
         assert_eq!(id.index, self.applied() + 1, "entries are applied in order");
+        let (own, hasher) = (self.proposed.pop_front(), self.tables.hasher());
         let applied = with_arena(|arena| {
-            match Decoded::read(id.index, data, self.tables.hasher(), arena)? {
+            match Decoded::read_with(own.as_ref(), id.index, data, hasher, arena)? {
                 Decoded::Current(entry) => self.apply_current(id, seal, entry, arena, is_leader),
                 Decoded::Released(entry) if !self.is_converted() => self.replay(id, seal, entry),
                 Decoded::Released(_) => {

@@ -43,11 +43,14 @@ impl Replica {
         if leader.is_busy() {
             self.replicator.note_busy(env.now.moment);
         }
+        // What is left was put off or undone, and would be out of step with the log.
+        self.state.proposed.clear();
         for (mut entry, size) in leader.take_entries() {
             entry.at = env.wall();
             entry.version = env.config.versions.nearest(env.view.protocol);
             let agreement = self.state.head().agreement();
-            self.replicator.propose(agreement, size, |data| entry.encode_into(data));
+            let write = |data: &mut _| self.state.proposed.push_back(entry.encode_into(data));
+            self.replicator.propose(agreement, size, write);
         }
         Ok(())
     }

@@ -32,6 +32,7 @@ pub use self::distant::DistantStep;
 pub use self::erasure::Erasure;
 pub use self::list::ListQuestion;
 pub use self::named_handler::NamedHandler;
+pub use self::packing::Unpacked;
 pub use self::sends::{Receiving, Sending};
 pub use self::shared::{Fit, SharedStep};
 pub use self::writer::{EncodedTurn, EntryWriter};

@@ -5,6 +5,7 @@
 //! moving those.
 
 use bumpalo::Bump;
+use twinrun_proto::Seal;
 use twinrun_proto::limits::FRAME_BYTES;
 
 use crate::arena::with_arena;
@@ -18,6 +19,24 @@ const SHORTEST: usize = 512;
 /// Replicas bound their work and their memory by the bytes of the log, so content that would shrink
 /// more than this stays as it is.
 const GREATEST_RATIO: usize = 8;
+
+/// An entry's content as its leader had it before packing it, which spares that leader the unpacking.
+/// The other replicas unpack what was logged, so no proof rests on this copy alone.
+pub struct Unpacked {
+    /// Of the whole payload, so that it never stands in for one that has been damaged since.
+    payload: Seal,
+    content: Vec<u8>,
+}
+
+impl Unpacked {
+    pub(super) fn new(payload: &[u8], content: Vec<u8>) -> Self {
+        Self { payload: Seal::of_bytes(payload), content }
+    }
+
+    pub(crate) fn content_of(&self, payload: &[u8]) -> Option<&[u8]> {
+        (self.payload == Seal::of_bytes(payload)).then_some(&self.content)
+    }
+}
 
 pub fn pack(content: &[u8], data: &mut Vec<u8>) {
     with_arena(|arena| {
@@ -59,8 +78,6 @@ fn compress<'a>(content: &[u8], arena: &'a Bump) -> Option<&'a [u8]> {
 
 #[cfg(test)]
 mod tests {
-    use twinrun_proto::Seal;
-
     use super::*;
 
     fn packed_length(content: &[u8]) -> usize {

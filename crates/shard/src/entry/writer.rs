@@ -9,7 +9,7 @@ use twinrun_proto::request::Request;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Seal, Timestamp, TokenId, codec};
 
-use super::{Attestors, Item, KeyStep, NamedHandler, SharedStep, packing};
+use super::{Attestors, Item, KeyStep, NamedHandler, SharedStep, Unpacked, packing};
 
 /// The tag of [`Item::Turns`].
 const TURNS: u8 = 0;
@@ -113,9 +113,12 @@ impl EntryWriter {
     }
 
     /// The log adds the seal.
-    pub fn encode_into(self, data: &mut Vec<u8>) {
+    pub fn encode_into(self, data: &mut Vec<u8>) -> Unpacked {
+        let start = data.len();
         codec::encode_into(&self.version, data);
-        packing::pack(&self.into_content(), data);
+        let content = self.into_content();
+        packing::pack(&content, data);
+        Unpacked::new(&data[start..], content)
     }
 
     /// Decodes what has been pushed.

@@ -12,7 +12,7 @@ use super::cursor::Cursor;
 use super::sends::ProvenBatchRef;
 use super::subject::SubjectRef;
 use crate::address::EntityRef;
-use crate::entry::{Attestors, Item, packing};
+use crate::entry::{Attestors, Item, Unpacked, packing};
 
 /// How the encodings of these kinds of [`Item`] begin.
 const TURNS: u8 = 0;
@@ -62,6 +62,17 @@ impl<'e> Decoded<'e> {
         hasher: Hasher,
         arena: &'e Bump,
     ) -> Result<Self, Damaged> {
+        Self::read_with(None, index, content, hasher, arena)
+    }
+
+    /// The same, and it takes the items from `unpacked` if that is of this entry.
+    pub fn read_with(
+        unpacked: Option<&'e Unpacked>,
+        index: u64,
+        content: &'e [u8],
+        hasher: Hasher,
+        arena: &'e Bump,
+    ) -> Result<Self, Damaged> {
         let damaged = |why: &str| Damaged(format!("log entry {index}: {why}"));
         match content {
             // The release began each term with an empty entry.
@@ -72,7 +83,10 @@ impl<'e> Decoded<'e> {
             _ => {
                 let mut rest = Cursor(content);
                 let version = rest.decode().ok_or_else(|| damaged("its version is malformed"))?;
-                let content = packing::unpack(rest.0, arena).map_err(|why| damaged(&why))?;
+                let content = match unpacked.and_then(|it| it.content_of(content)) {
+                    Some(content) => content,
+                    None => packing::unpack(rest.0, arena).map_err(|why| damaged(&why))?,
+                };
                 let entry = EntryRef::read(version, Cursor(content), hasher, arena);
                 entry.map(Self::Current).ok_or_else(|| damaged("an item is malformed"))
             }

@@ -117,19 +117,11 @@ impl Overlay {
     /// Changes a row to what `write` appends, and returns that.
     #[inline]
     pub fn put(&mut self, table: Table, key: Key, write: impl FnOnce(&mut Vec<u8>)) -> &[u8] {
-        let buffer = &mut self.open_layer().buffer;
-        let start = buffer.len();
-        buffer.extend_from_slice(key.bytes);
-        write(buffer);
-        self.add(table, key, start, false);
-        &self.open_layer().buffer[start + key.bytes.len()..]
+        self.add(table, key, write, false)
     }
 
     pub fn delete(&mut self, table: Table, key: Key) {
-        let buffer = &mut self.open_layer().buffer;
-        let start = buffer.len();
-        buffer.extend_from_slice(key.bytes);
-        self.add(table, key, start, true);
+        self.add(table, key, |_| {}, true);
     }
 
     /// Moves the changes of entries up to `index` into the store.
@@ -159,23 +151,37 @@ impl Overlay {
         self.reindex();
     }
 
-    /// Lists the change whose key and value are in the open layer's buffer from `start` on.
-    fn add(&mut self, table: Table, key: Key, start: usize, is_deletion: bool) {
+    #[inline]
+    fn add(
+        &mut self,
+        table: Table,
+        key: Key,
+        write: impl FnOnce(&mut Vec<u8>),
+        is_deletion: bool,
+    ) -> &[u8] {
+        let (earlier, hash, replaced_by) = (self.index_next_change(table, key), key.hash, NEVER);
+        let Layer { buffer, changes, .. } = self.layers.back_mut().expect("an entry has begun");
+        let start = buffer.len();
+        buffer.extend_from_slice(key.bytes);
+        write(buffer);
+        let end = u32::try_from(buffer.len()).expect("an entry changes under 4 GiB");
+        let (key_start, value) = (start as u32, (start + key.bytes.len()) as u32..end);
+        changes.push(Change { hash, earlier, replaced_by, key_start, value, table, is_deletion });
+        &buffer[start + key.bytes.len()..]
+    }
+
+    /// Returns the change before it in its bucket.
+    fn index_next_change(&mut self, table: Table, key: Key) -> Number {
+        if self.count() >= self.buckets.len() {
+            self.reindex();
+        }
         let number = self.held.end;
         if let Some((layer, change)) = self.find(table, key) {
             self.layers[layer].changes[change].replaced_by = number;
         }
-        let bucket = bucket_of(key.hash, &self.buckets);
-        let earlier = self.buckets[bucket].push(number, key.hash, &self.held);
-        let Layer { buffer, changes, .. } = self.open_layer();
-        let end = u32::try_from(buffer.len()).expect("an entry changes under 4 GiB");
-        let (key_start, value) = (start as u32, (start + key.bytes.len()) as u32..end);
-        let (hash, replaced_by) = (key.hash, NEVER);
-        changes.push(Change { hash, earlier, replaced_by, key_start, value, table, is_deletion });
         self.held.end += 1;
-        if self.count() > self.buckets.len() {
-            self.reindex();
-        }
+        let bucket = bucket_of(key.hash, &self.buckets);
+        self.buckets[bucket].push(number, key.hash, &self.held)
     }
 
     /// The latest change to a row, as places among the layers and among that layer's changes.
@@ -218,11 +224,6 @@ impl Overlay {
 
     fn count(&self) -> usize {
         (self.held.end - self.held.start) as usize
-    }
-
-    #[inline]
-    fn open_layer(&mut self) -> &mut Layer {
-        self.layers.back_mut().expect("an entry has begun")
     }
 }
 

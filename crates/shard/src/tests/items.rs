@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinrun_proto::disk::TERMS_PER_RECOVERY;
+use twinrun_proto::disk::{LogId, TERMS_PER_RECOVERY};
 use twinrun_proto::evidence::{Disagreement, Testimony};
 use twinrun_proto::incident::{Harm, Incident};
 use twinrun_proto::order::{Order, ServiceEdit};
@@ -15,7 +15,7 @@ use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, Node, Role, Shape, View};
 use twinrun_proto::{MachineId, Seal, Sealed, ShardId, Timestamp};
 
-use crate::entry::{Attestors, Item, Turn};
+use crate::entry::{Attestors, EntryWriter, Item, Turn};
 use crate::rig::{self, Rig, SHAPE, account, request};
 use crate::rows::TimerKey;
 use crate::{Answer, AnyStatement, Applied};
@@ -327,4 +327,42 @@ fn a_portion_of_a_listing_is_bounded_in_rows_and_in_bytes() {
         }
         assert!(seen.into_iter().eq(0..100));
     }
+}
+
+#[test]
+fn a_run_of_turns_leaves_the_rows_that_the_same_turns_leave_one_by_one() {
+    let (ann, bob) = (account("ann"), account("bob"));
+    let (mut apart, mut together, mut turns) = (rig(), rig(), Vec::new());
+    for (nth, entity) in [&ann, &ann, &ann, &ann, &bob, &ann, &ann, &ann].into_iter().enumerate() {
+        let ending = match nth {
+            2 => Ending::Decline { reason: "no".into() },
+            // It is void, as it skips a version.
+            6 => Ending::Commit(rig::commit(entity, 99, apart.now)),
+            _ => Ending::Commit(apart.commit(entity)),
+        };
+        let subject = request(entity, &nth.to_string()).subject;
+        let input = Record::seal_of(apart.record(entity).as_ref());
+        turns.push(rig::turn(&subject, input, ending.clone()));
+        let alone = apart.turn(&subject, ending);
+        apart.apply(vec![alone]);
+    }
+    let applied = together.apply(vec![Item::Turns { attestors: rig::attestors(), turns }]);
+    assert_eq!((applied.voided, together.record(&ann).unwrap().version), (1, 6));
+    assert_eq!(together.state.head().sum, apart.state.head().sum);
+}
+
+#[test]
+fn a_leaders_own_copy_of_an_entry_stands_in_only_for_the_bytes_that_it_has_logged() {
+    let write = |item: &Item| {
+        let (mut writer, mut data) = (EntryWriter::default(), Vec::new());
+        writer.push(item);
+        (writer.encode_into(&mut data), data)
+    };
+    let (own, data) = write(&Item::Barrier);
+    assert!(own.content_of(&data).is_some());
+
+    let (mut rig, (_, other)) = (Rig::new(), write(&recall("first")));
+    rig.state.proposed.push_back(own);
+    let applied = rig.state.apply((LogId::FIRST, Seal::of_bytes(&other)), &other, true).unwrap();
+    assert!(matches!(applied.statements[..], [AnyStatement::Answer(Answer::Unused(_))]));
 }
