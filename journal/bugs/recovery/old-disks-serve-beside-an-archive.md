@@ -15,6 +15,7 @@ Meanwhile `status` said that the disks had forgotten commits. The originals of m
 | When? | After a cold start | After every start of a keeper | A rolling restart would stop the cluster while the archive is down. |
 | How does the next leader know? | The first logs the cold start's name | Memory, or the archiver's announcements | A rolling restart loses both. The item is logged with no archive too, or turning one on would stop the shards until it answers. |
 | What is compared? | The lineage, and the entry at the cut's head | The lineage alone | A snapshot of a running cluster can have a longer tail that a later leader replaced, and no unanimous election shows that. |
+| What if the leader lacks `--archive`, and its old disk knows of none? | A keeper that has the flag says so with each packet of the log, until it has read the archive | A message of its own, or followers that withhold their verdicts | A separate message could be lost while the vote arrives, and two keepers without the flag need no third one's verdict. |
 | Who reads? | Any keeper of the shard, once its replica waits | Each keeper, once, at its start | The election can come long after a start, or with none. |
 
 The check writes nothing, so stray copies cannot stop production. Keepers that open copies for `twinrun disk copied` skip it.
@@ -31,5 +32,4 @@ That is 14 restarts each, of the dev profile on a busy host, so a cost of under 
 - A rollback to after the last cut passes, and so do copies that are given a copy of the archive.
 - Replaced keepers have no cold start if one of their processes never ended.
 - Restored disks that are rolled back to before their first start draw a new timeline, which has no cut to lack. A founding is no cold start, so a cure needs a check of its own, before the timeline is drawn.
-- Disks from before the archive pass in a shard whose leader lacks `--archive`, as its followers take its word that the shard has served.
 - One keeper's `--archive` makes a full stop wait for an archive that has not begun. Nothing tells such disks from those that were rolled back to before it began.

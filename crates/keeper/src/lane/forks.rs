@@ -51,7 +51,7 @@ impl Lane {
 
     /// Answers for an outvoted keeper, also in a shard that its forked view does not give it.
     pub(super) fn abstain(&mut self, from: NodeId, shard: ShardId, message: &ReplicaMessage) {
-        let (Some(disk), ReplicaMessage::Log(packet)) = (self.fork_watch.stand_in, message) else {
+        let (Some(disk), Some(packet)) = (self.fork_watch.stand_in, message.packet()) else {
             return;
         };
         let (node, incarnation) = (self.env.config.node, self.env.config.incarnation);

@@ -22,11 +22,20 @@ pub enum ReplicaMessage {
     Charter(Box<Proven<Charter>>),
     /// The leader of this parent waits to hear that the replica's disk has the adoption of its slots.
     AskAdoption(twinrun_proto::ShardId),
+    /// As `Log`, from a keeper that is given an archive, and may have yet to read it after a cold start.
+    LogBeforeArchive(Packet),
 }
 
 impl ReplicaMessage {
+    pub fn packet(&self) -> Option<&Packet> {
+        match self {
+            Self::Log(packet) | Self::LogBeforeArchive(packet) => Some(packet),
+            _ => None,
+        }
+    }
+
     pub fn is_in_log_order(&self) -> bool {
-        matches!(self, Self::Log(packet) if packet.is_in_log_order())
+        self.packet().is_some_and(Packet::is_in_log_order)
     }
 
     pub fn is_bulk(&self) -> bool {

@@ -6,12 +6,15 @@
 
 use twinrun_proto::archive::{ArchiveEnd, ArchiveWait, ArchivedLog};
 use twinrun_proto::version::Version;
-use twinrun_proto::{Seal, ShardId, codec};
+use twinrun_proto::{NodeId, Seal, ShardId, codec};
+use twinrun_replication::Packet;
 use twinrun_shard::rows::ServedStartKey;
 
 use super::{Local, Replica};
+use crate::Archiving;
 use crate::env::Env;
 use crate::out::Out;
+use crate::peer::replica::ReplicaMessage;
 
 /// Each is the name of a cold start.
 #[derive(Default)]
@@ -20,6 +23,25 @@ pub(super) struct ColdStarts {
     served: Option<Seal>,
     /// The log had the archive's last cut.
     compared: Option<Seal>,
+    /// The keepers whose last message said that they have an archive to read.
+    waiting_peers: Vec<NodeId>,
+}
+
+/// Disks from before an archive began know nothing of it, and any keeper may be elected. A cold election
+/// hears its voters first, so one that is given the archive holds the others back until it has read that.
+impl ColdStarts {
+    pub(super) fn hear(&mut self, from: NodeId, message: ReplicaMessage) -> ReplicaMessage {
+        if message.packet().is_some() {
+            self.waiting_peers.retain(|it| *it != from);
+        }
+        let ReplicaMessage::LogBeforeArchive(packet) = message else { return message };
+        self.waiting_peers.push(from);
+        ReplicaMessage::Log(packet)
+    }
+
+    fn must_match_archive(&self, env: &Env) -> bool {
+        env.config.archiving.is_required_under(&env.view) || !self.waiting_peers.is_empty()
+    }
 }
 
 impl Replica {
@@ -27,7 +49,18 @@ impl Replica {
         if self.replicator.is_cold_start_refused() {
             return Some(ArchiveWait::Forgotten);
         }
-        (self.has_unchecked_start() && must_match_archive(env)).then_some(ArchiveWait::Unread)
+        (self.has_unchecked_start() && self.cold_starts.must_match_archive(env))
+            .then_some(ArchiveWait::Unread)
+    }
+
+    /// A process that is no voter yet may not know of the cold start that is under way.
+    pub(super) fn message_of(&self, env: &Env, packet: Packet) -> ReplicaMessage {
+        match env.config.archiving == Archiving::Always
+            && (!self.replicator.is_voter() || self.has_unchecked_start())
+        {
+            true => ReplicaMessage::LogBeforeArchive(packet),
+            false => ReplicaMessage::Log(packet),
+        }
     }
 
     pub(super) fn has_unchecked_start(&self) -> bool {
@@ -75,7 +108,7 @@ impl Replica {
             leader.note_served_after(start);
         }
         if self.replicator.is_cold_start_refused()
-            && (self.cold_starts.served == Some(start) || !must_match_archive(env))
+            && (self.cold_starts.served == Some(start) || !self.cold_starts.must_match_archive(env))
         {
             self.refuse_start(env, local, out, None);
         }
@@ -90,8 +123,4 @@ impl Replica {
         let start = self.replicator.lineage().unforced_cold_start();
         start.filter(|_| self.shard != ShardId::DIRECTORY && start != self.cold_starts.served)
     }
-}
-
-fn must_match_archive(env: &Env) -> bool {
-    env.config.archiving.is_required_under(&env.view)
 }

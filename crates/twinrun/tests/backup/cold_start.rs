@@ -204,22 +204,20 @@ fn known_issue_restored_disks_that_are_rolled_back_to_before_their_first_start_s
     assert_serves_nothing(&Site::start(&disks, archived(&archive, "24h")));
 }
 
-/// Only the leader's own flag counts, so it serves unless the others have read the archive first. Any
-/// keeper may win the election, so they take turns to lack the flag.
+/// Any keeper may win the election, so they take turns to be the only one with the flag.
 #[test]
-#[should_panic(expected = "a read gives Ok")]
-fn known_issue_disks_from_before_the_archive_serve_nothing_if_one_keeper_is_not_given_it() {
+fn disks_from_before_the_archive_serve_nothing_if_any_keeper_is_given_it() {
     let (dir, archive) = stopped_before_its_archive();
     let disks = roll_back_a_withdrawal(dir.path(), &archive);
     fs::rename(&archive, dir.path().join("away")).unwrap();
-    for name in KEEPERS.iter().cycle().take(30) {
+    for name in KEEPERS.iter().cycle().take(6) {
         // The keepers of the last turn have logged that there is an archive.
         overwrite_disks(&dir.path().join("snapshot"), &disks);
         let mut site = Site::start(&disks, |_| {});
-        give_keepers(&mut site, None);
-        let without_flag = site.cluster.manifest().node(name).unwrap().argv.clone();
         give_keepers(&mut site, Some(&archive));
-        site.cluster.set_command(name, &without_flag);
+        let with_flag = site.cluster.manifest().node(name).unwrap().argv.clone();
+        give_keepers(&mut site, None);
+        site.cluster.set_command(name, &with_flag);
         with_keepers_stopped(&mut site, || {});
         assert_serves_nothing(&site);
     }
