@@ -34,6 +34,12 @@ tests:
     promql_expr_test: [{expr: 'count(ALERTS{alertname="ReplicaRecovering",alertstate="firing"})', eval_time: 16m, exp_samples: *fired}]
   - interval: 1m
     input_series:
+      - {series: 'twinrun_spare_replicas{instance="k0"}', values: 2x90}
+      - {series: 'twinrun_spare_replicas{instance="k1"}', values: 2x3 1x5 0x80}
+    alert_rule_test: [{alertname: NoSpareReplica, eval_time: 9m}]
+    promql_expr_test: [{expr: 'count(ALERTS{alertname="NoSpareReplica",alertstate="firing"})', eval_time: 13m, exp_samples: *fired}]
+  - interval: 1m
+    input_series:
       - {series: 'twinrun_disk_full{instance="k0"}', values: 0x9 1x80}
     alert_rule_test: [{alertname: DiskFull, eval_time: 9m}]
     promql_expr_test: [{expr: 'count(ALERTS{alertname="DiskFull",alertstate="firing"})', eval_time: 12m, exp_samples: *fired}]

@@ -41,6 +41,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} sees no leader for {{ $value }} shards"}
 
+      - alert: NoSpareReplica
+        expr: min(twinrun_spare_replicas) < 1
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Some shard stops if one more keeper fails"}
+
       - alert: ReplicaRecovering
         expr: twinrun_replicas{role="recovering"} > 0
         for: 5m

@@ -1045,9 +1045,9 @@ components:
                 additionalProperties: *count
         hot: {type: array, items: {type: object, properties: {entity: *text, shard: *count, per_s: {type: number}}}}
         shards:
-          description: Shard 65535 is the directory
+          description: Shard 65535 is the directory. `spare_replicas` is how many more of a shard's keepers may fail at once before it stops
           type: array
-          items: {type: object, properties: {shard: *count, leader: *maybeText, replicas: *names, term: *count, open: *count, per_s: {type: number}}}
+          items: {type: object, properties: {shard: *count, leader: *maybeText, replicas: *names, spare_replicas: *count, term: *count, open: *count, per_s: {type: number}}}
         recovering: {type: array, items: {type: object, properties: {keeper: *text, shard: *count, waits_for: *text}}}
         archive:
           description: Absent if the cluster has no archive

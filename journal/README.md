@@ -26,6 +26,7 @@ Each file is named after its symptom.
 
 - [Where the time goes at full size](design/where-the-time-goes.md)
 - [One rule of seats for every size of shard](design/seats.md)
+- [Five replicas](design/five-replicas.md)
 - [What protocol 9 holds](design/protocol-9.md)
 - [Atomic calls](design/atomic-calls.md)
 - [The rate of atomic payments](design/atomic-rate.md)

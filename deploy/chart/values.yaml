@@ -3,6 +3,7 @@
 keepers:
   # Required: an image of `twinrun`, from deploy/Containerfile.
   image: ""
+  # At least as many as each shard has replicas: five for `twinrun init --replicas 5`.
   # Each needs a node of its own. Run `twinrun node drain` before you lower this.
   replicas: 3
   # The pause between two keepers' restarts. Name servers may give a pod's old address for so long.

@@ -44,7 +44,7 @@ def make_image(tag: str) -> None:
 
 def _field(pod: Object, path: str) -> str:
     if label := re.fullmatch(r"metadata\.labels\['(.+)'\]", path):
-        return str(pod["metadata"]["labels"][label[1]])
+        return str(pod["metadata"]["labels"].get(label[1], ""))
     part, name = path.split(".")
     return str(pod[part][name])
 

@@ -272,17 +272,22 @@ function unfinished({ conflicts, doubts, sends }) {
   return findings;
 }
 
-/** A shard needs two working replicas. @param {Cluster} cluster @returns {Finding[]} */
+/** Says how many more faults the shards can bear, if some keeper fails them. @param {Cluster} cluster @returns {Finding[]} */
 function lostRedundancy(cluster) {
   const absent = keepers(cluster, (state) => state === 'down' || state === 'slow');
   /** @param {Cluster['shards'][number]} shard */
   const working = ({ shard, replicas }) =>
     replicas.filter((keeper) => !absent.includes(keeper) && !cluster.recovering.some((it) => it.keeper === keeper && it.shard === shard));
-  const exposed = dataShards(cluster).filter((shard) => shard.leader && working(shard).length === 2);
-  if (exposed.length === 0) return [];
-  const vital = joined([...new Set(exposed.flatMap(working))].sort(), 'disjunction');
+  const weakened = dataShards(cluster).filter((shard) => shard.leader && working(shard).length < shard.replicas.length);
+  const exposed = weakened.filter((shard) => shard.spare_replicas === 0);
   const causes = cluster.nodes.filter((it) => it.role === 'keeper' && it.state !== 'up').map((it) => `${it.name} is ${it.state}`);
   const advice = absent.length > 0 ? `Bring ${joined(absent)} back` : 'Let it catch up';
+  if (exposed.length === 0) {
+    const isDown = weakened.some((shard) => shard.replicas.some((keeper) => absent.includes(keeper)));
+    const spare = Math.min(...weakened.map((shard) => shard.spare_replicas));
+    return isDown ? [{ level: 'risk', text: `${joined(causes)}. Every shard can bear ${plural(spare, 'more fault')}. ${advice}.` }] : [];
+  }
+  const vital = joined([...new Set(exposed.flatMap(working))].sort(), 'disjunction');
   const text = `${joined(causes)}. If ${vital} fails too, up to ${exposed.length} of ${dataShards(cluster).length} shards will stop. ${advice}, and restart no other keeper until then.`;
   return [{ level: 'risk', text }];
 }
@@ -299,7 +304,7 @@ function diskAdvice({ nodes, recovering }) {
 /** @param {Cluster} cluster @returns {Finding[]} */
 function slowDisks(cluster) {
   const advice = diskAdvice(cluster);
-  return advice ? [{ level: 'risk', text: `Every commit waits for two disks. ${advice}` }] : [];
+  return advice ? [{ level: 'risk', text: `Every commit waits for most of its disks. ${advice}` }] : [];
 }
 
 /** @param {Cluster} cluster @returns {Finding[]} */

@@ -99,9 +99,9 @@ function hot(entities) {
 function busiestShards(shards) {
   const sorted = shards.toSorted((a, b) => Number(!b.leader) - Number(!a.leader) || b.per_s - a.per_s || b.open - a.open);
   const most = Math.max(1, ...shards.map((it) => it.per_s));
-  const rows = sorted.slice(0, SHARD_ROWS).map(({ shard, leader, replicas, open, per_s }) => {
-    return [`${shard}`, leader ?? tag('span', { className: 'down' }, 'none'), replicas.join(', '), whole(open), whole(Math.ceil(per_s)), tag('meter', { value: per_s / most })];
+  const rows = sorted.slice(0, SHARD_ROWS).map(({ shard, leader, replicas, spare_replicas, open, per_s }) => {
+    return [`${shard}`, leader ?? tag('span', { className: 'down' }, 'none'), replicas.join(', '), whole(open), whole(Math.ceil(per_s)), tag('meter', { value: per_s / most }), `${spare_replicas}`];
   });
   const rest = shards.length > SHARD_ROWS ? [note(`${SHARD_ROWS} of ${shards.length} shards.`)] : [];
-  return [table(['Shard', 'Leader', 'Replicas', 'Open', 'Calls and sends a second', ''], rows), ...rest];
+  return [table(['Shard', 'Leader', 'Replicas', 'Open', 'Calls and sends a second', '', 'Faults it can bear'], rows), ...rest];
 }

@@ -23,7 +23,7 @@ interface Cluster {
   hot: { entity: string; shard: number; per_s: number }[];
   last_error: { at: string; handler: string; message: string } | null;
   effects: Record<string, { in_flight: number; waiting: Counts }>;
-  shards: { shard: number; leader: string | null; replicas: string[]; open: number; per_s: number }[];
+  shards: { shard: number; leader: string | null; replicas: string[]; spare_replicas: number; open: number; per_s: number }[];
   recovering: { keeper: string; shard: number; waits_for: string }[];
   warnings: string[];
 }

@@ -170,6 +170,10 @@ impl Page {
         self.gauge("replicas", "This keeper's replicas", roles);
         let leaderless = count(&|replica| replica.leader.is_none());
         self.gauge("leaderless_replicas", "Replicas that know of no leader", [(None, leaderless)]);
+        let led = replicas.iter().filter(|it| it.role == ReplicaRole::Leader);
+        let spare = led.map(|it| (None, it.spare_replicas(|_| true) as u64)).min();
+        let help = "How many more keepers may fail at once before a shard that it leads stops";
+        self.gauge("spare_replicas", help, spare);
         let help = "Replicas and stray folders whose files may have a deleted entity past its time";
         let folders = lanes.iter().flat_map(|lane| &lane.unerased_folders).count() as u64;
         self.gauge("late_erasures", help, [(None, count(&|it| it.is_erasure_late) + folders)]);

@@ -27,8 +27,11 @@ pub struct Options {
     pub workers: usize,
     /// So many first workers run on the machine of the first keeper. Every other node has its own.
     pub sharing_workers: usize,
-    /// These two count only at the first start. `None` takes what `dir` has, or else the default.
+    /// Keepers and workers are each dealt to so many zones in turn, from `a` on. With 0 they have none.
+    pub zones: u8,
+    /// These three count only at the first start. `None` takes what `dir` has, or else the default.
     pub copies: Option<u8>,
+    pub replicas: Option<usize>,
     pub shards: Option<u16>,
     /// The first of a consecutive range. `None` finds a free one.
     pub port: Option<u16>,
@@ -60,7 +63,9 @@ impl Options {
             spare_keepers: 0,
             workers: Self::WORKERS,
             sharing_workers: 0,
+            zones: 0,
             copies: None,
+            replicas: None,
             shards: None,
             port: None,
             app: None,
@@ -74,6 +79,17 @@ impl Options {
         }
     }
 
+    /// How many replicas the cluster in this folder began with, or the default if there is none.
+    pub fn replicas_in(dir: &Path) -> anyhow::Result<usize> {
+        let folder = config_folder(dir);
+        Ok(if folder.exists()? { folder.config()?.replicas } else { REPLICAS })
+    }
+
+    fn zone_of(&self, nth: usize) -> Option<String> {
+        let place = nth.checked_rem(self.zones.into())?;
+        ('a'..).nth(place).map(String::from)
+    }
+
     /// Has every node send its spans to this OTLP/HTTP collector.
     pub fn send_spans_to(&mut self, endpoint: &str) {
         for args in [&mut self.keeper_args, &mut self.worker_args] {
@@ -83,9 +99,10 @@ impl Options {
 
     /// Refuses what can be refused before anything is written.
     pub(crate) fn check(&self) -> anyhow::Result<()> {
+        let replicas = self.replicas.unwrap_or(REPLICAS);
         ensure!(
-            self.keepers >= REPLICAS,
-            "--keepers must be at least {REPLICAS}: each shard has {REPLICAS} replicas, and no \
+            self.keepers >= replicas,
+            "--keepers must be at least {replicas}: each shard has {replicas} replicas, and no \
              two share a keeper"
         );
         let nodes = self.keepers.saturating_add(self.workers);
@@ -142,7 +159,11 @@ impl Plan {
 
 /// Writes a new configuration, or points the existing one at this start's ports.
 fn configure(folder: &Folder, options: &Options, addresses: &[String]) -> anyhow::Result<()> {
-    let keeper = |(n, address)| Founder { name: keeper_name(n).into(), address, zone: None };
+    let keeper = |(n, address)| Founder {
+        name: keeper_name(n).into(),
+        address,
+        zone: options.zone_of(n).map(Into::into),
+    };
     let keepers = addresses.iter().cloned().enumerate().map(keeper);
     let resumed = folder.exists()?.then(|| folder.config()).transpose()?;
     let copies = options.copies.or(resumed.as_ref().map(|it| it.copies)).unwrap_or(DEFAULT_COPIES);
@@ -151,13 +172,18 @@ fn configure(folder: &Folder, options: &Options, addresses: &[String]) -> anyhow
         "--workers must be at least {copies}, one for each copy of a handler"
     );
     let Some(mut config) = resumed else {
-        return folder.create(copies, options.shards, keepers.collect());
+        let replicas = options.replicas.unwrap_or(REPLICAS);
+        return folder.create(copies, replicas, options.shards, keepers.collect());
     };
 
     let founders = config.founders.len();
     ensure!(
         copies == config.copies,
         "this cluster cannot change to {copies} copies; leave that flag out, or use a new --dir"
+    );
+    ensure!(
+        options.replicas.is_none_or(|count| count == config.replicas),
+        "--replicas counts only at the first start; use `twinrun replicas`, or a new --dir"
     );
     ensure!(
         options.shards.is_none() || config.shards.is_none() || options.shards == config.shards,
@@ -199,6 +225,10 @@ impl Planner<'_> {
         let mut keeper = self.node(Role::Keeper, keeper_name(n), command, address)?;
         let data_dir = self.dir.join(&keeper.name);
         keeper.argv.extend(["--data-dir".into(), text(&data_dir)?, "--http".into(), http.into()]);
+        // A founder's zone is in the configuration.
+        if n >= self.folder.config()?.founders.len() {
+            keeper.argv.extend(self.options.zone_of(n).map(|zone| format!("--zone={zone}")));
+        }
         keeper.argv.extend_from_slice(&self.options.keeper_args);
         if self.options.archives {
             let archive = self.dir.join("archive");
@@ -222,6 +252,7 @@ impl Planner<'_> {
         for (name, url) in services {
             worker.argv.extend(["--service".into(), format!("{name}={url}")]);
         }
+        worker.argv.extend(self.options.zone_of(n).map(|zone| format!("--zone={zone}")));
         worker.argv.extend_from_slice(&self.options.worker_args);
         Ok(worker)
     }

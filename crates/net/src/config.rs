@@ -8,7 +8,7 @@ use serde::Deserialize;
 use toml::Spanned;
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::slots::{SlotMap, Split};
-use twinrun_proto::view::{Node, REPLICAS, Role, View};
+use twinrun_proto::view::{Node, REPLICAS, Replicas, Role, View};
 use twinrun_proto::{Name, Seal};
 
 use crate::identity::role_name;
@@ -19,7 +19,7 @@ pub const WORKER_PORT: u16 = 7500;
 const FORMAT: u32 = 1;
 pub const DEFAULT_COPIES: u8 = 3;
 /// What a founding seal covers, in words.
-pub const FOUNDING: &str = "copies, shards and the founders' names";
+pub const FOUNDING: &str = "copies, replicas, shards and the founders' names";
 /// Two leaders for each of three keepers. Each further shard makes every batch smaller.
 const FEWEST_FIRST_SHARDS: usize = 6;
 const MAX_SHARDS: u16 = 4096;
@@ -27,6 +27,8 @@ const MAX_SHARDS: u16 = 4096;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Config {
     pub copies: u8,
+    /// How many keepers hold each shard when the cluster is founded or restored.
+    pub replicas: usize,
     /// How many shards to found the cluster with, if not the default.
     pub shards: Option<u16>,
     /// The keepers that the cluster was founded with.
@@ -73,6 +75,7 @@ struct Written {
     #[serde(default)]
     revoked: Vec<String>,
     copies: Spanned<u8>,
+    replicas: Option<Spanned<usize>>,
     shards: Option<Spanned<u16>>,
     /// Older files have it. A keeper now chooses its own number of threads.
     #[serde(rename = "lanes")]
@@ -109,6 +112,7 @@ impl Config {
         };
         Ok(Self {
             copies: written.copies.into_inner(),
+            replicas: written.replicas.map_or(REPLICAS, Spanned::into_inner),
             shards: written.shards.map(Spanned::into_inner),
             founders: written.founders.into_inner().into_iter().map(founder).collect(),
             seeds: written.seeds.into_iter().map(Spanned::into_inner).collect(),
@@ -139,7 +143,8 @@ impl Config {
                 versions: Default::default(),
             }
         };
-        View::dealt(self.copies, slots, split, self.founders.iter().cloned().map(keeper).collect())
+        let keepers = self.founders.iter().cloned().map(keeper).collect();
+        View::dealt(self.copies, self.replicas, slots, split, keepers)
     }
 
     pub fn revokes(&self, node: &Identity) -> bool {
@@ -164,7 +169,7 @@ impl Config {
     /// Covers what decides the first placement, on which all keepers must agree.
     pub fn founding_seal(&self) -> Seal {
         let names: Vec<&Name> = self.founders.iter().map(|founder| &founder.name).collect();
-        Seal::of(&(self.copies, self.shards, names))
+        Seal::of(&(self.copies, self.replicas, self.shards, names))
     }
 
     /// The file's text, with a comment on each setting.
@@ -173,12 +178,18 @@ impl Config {
         let shards = self.shards.map(|count| {
             format!("# How many shards it starts with. They split as it grows.\nshards = {count}\n")
         });
+        let replicas = (self.replicas != REPLICAS).then(|| {
+            let comment =
+                "How many keepers hold each shard at first. `twinrun replicas` changes that.";
+            format!("# {comment}\nreplicas = {}\n", self.replicas)
+        });
         let mut text = format!(
             include_str!("config.template"),
             format = FORMAT,
             seeds = toml::Value::from(self.seeds.clone()),
             revoked = toml::Value::from(self.revoked.clone()),
             copies = self.copies,
+            replicas = replicas.unwrap_or_default(),
             shards = shards.unwrap_or_default(),
         );
         for Founder { name, address, zone } in &self.founders {
@@ -223,7 +234,9 @@ impl Written {
         at(&self.format, require(format == FORMAT, format!("this program reads format {FORMAT}")))?;
         at(&self.copies, check_copies(*self.copies.get_ref()))?;
         self.shards.iter().try_for_each(|shards| at(shards, check_shards(*shards.get_ref())))?;
-        at(&self.founders, check_founders(self.founders.get_ref().len()))?;
+        self.replicas.iter().try_for_each(|it| at(it, Replicas::check_size(*it.get_ref())))?;
+        let replicas = self.replicas.as_ref().map_or(REPLICAS, |it| *it.get_ref());
+        at(&self.founders, check_founders(self.founders.get_ref().len(), replicas))?;
         self.seeds.iter().try_for_each(|seed| at(seed, check_address(seed.get_ref())))?;
 
         for limited in self.tokens.iter().filter(|it| it.get_ref().rights.handlers.is_some()) {
@@ -275,10 +288,10 @@ fn check_shards(shards: u16) -> Result<(), String> {
     require((1..=MAX_SHARDS).contains(&shards), format!("shards must be 1 to {MAX_SHARDS}"))
 }
 
-fn check_founders(count: usize) -> Result<(), String> {
+fn check_founders(count: usize, replicas: usize) -> Result<(), String> {
     let fix =
-        format!("a cluster needs at least {REPLICAS} keepers, one for each replica of a shard");
-    require(count >= REPLICAS, fix)
+        format!("a cluster needs at least {replicas} keepers, one for each replica of a shard");
+    require(count >= replicas, fix)
 }
 
 fn require(holds: bool, fix: String) -> Result<(), String> {

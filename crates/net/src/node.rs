@@ -179,7 +179,9 @@ impl Node {
             None => listen.to_string(),
         };
         let machine = args.machine.map_or_else(this_machine, |name| Ok(name.into()))?;
-        let zone = args.zone.map(Name::from).or_else(|| founder?.zone.clone());
+        // Kubernetes passes an empty one for a pod that has no such label.
+        let zone =
+            args.zone.filter(|it| !it.is_empty()).map(Name::from).or_else(|| founder?.zone.clone());
         check_identifier("machine", &machine)?;
         zone.iter().try_for_each(|zone| check_identifier("zone", zone))?;
 

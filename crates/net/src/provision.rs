@@ -66,6 +66,7 @@ impl Folder {
     pub fn create(
         &self,
         copies: u8,
+        replicas: usize,
         shards: Option<u16>,
         founders: Vec<Founder>,
     ) -> anyhow::Result<()> {
@@ -75,6 +76,7 @@ impl Folder {
         let grants = tokens.iter().map(|(scope, it)| Grant::of_scope(*scope, it.digest()));
         let config = Config {
             copies,
+            replicas,
             shards,
             founders,
             seeds: vec![],

@@ -143,8 +143,16 @@ fn a_faulty_file_narrows_a_tokens_handlers_and_never_widens_them() {
     {
         let (founders, seeds, revoked, certificates) = Default::default();
         let tokens = vec![grant(before)];
-        let mut config =
-            Config { copies: 3, shards: None, founders, seeds, tokens, revoked, certificates };
+        let mut config = Config {
+            copies: 3,
+            replicas: 3,
+            shards: None,
+            founders,
+            seeds,
+            tokens,
+            revoked,
+            certificates,
+        };
         apply(&mut config, &grant(written).render().replace("handlers", "handler"));
         assert_eq!(config.tokens, [grant(after)]);
     }

@@ -47,6 +47,7 @@ impl Cluster {
         let config = Config {
             certificates: vec![],
             copies: 3,
+            replicas: 3,
             shards: Some(12),
             founders: (1..=3).map(founder).collect(),
             seeds: vec![],

@@ -465,6 +465,8 @@ pub struct ShardStatus {
     pub voters: Vec<NodeId>,
     /// Of that membership.
     pub quorum: crate::Quorum,
+    /// As the leader: the voters that do not answer it, have restarted, or cannot store its log.
+    pub failing: Vec<NodeId>,
     /// The last cut that it knows the archive to have, if that can be restored.
     pub restorable: Option<crate::archive::Restorable>,
     /// Whether that cut shows that the cluster has forgotten commits that the archive has.
@@ -477,6 +479,14 @@ pub struct ShardStatus {
     pub is_erasure_late: bool,
     /// It leads, and starts no background send of these handlers, as they have multiplied up to the cap.
     pub stopped_handlers: Vec<Name>,
+}
+
+impl ShardStatus {
+    /// For a leader's status: how many more voters may fail at once, counting only those that are `there`.
+    pub fn spare_replicas(&self, is_there: impl Fn(NodeId) -> bool) -> usize {
+        let working = self.voters.iter().filter(|it| !self.failing.contains(it) && is_there(**it));
+        working.count().saturating_sub(self.quorum.majority())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -141,12 +141,16 @@ fn of_change(change: &Change) -> Option<Description> {
             ("shard.split", json!({"shard": shard.to_string(), "offset": offset}))
         }
         CancelSplit(split) => ("shard.cancel_split", json!({"shard": split.parent.to_string()})),
+        Resize { at, replicas } if at.shard == crate::ShardId::DIRECTORY => {
+            ("replicas.set", json!({"replicas": replicas.len()}))
+        }
         // Keepers send these to each other, and are not recorded. An admin token can send them too.
         Strike(_)
         | Remand(_)
         | FinishSplit(_)
         | DropSplit(_)
         | Move { .. }
+        | Resize { .. }
         | Settle(_)
         | Prefer { .. }
         | EndCancellation { .. }

@@ -27,6 +27,11 @@ impl Quorum {
         self.seats / 2 + 1
     }
 
+    /// So many voters may fail at once.
+    pub const fn spare(self) -> usize {
+        self.seats.saturating_sub(self.majority())
+    }
+
     /// So many voters prove an entry: enough to commit it, and never one machine alone.
     pub const fn verdicts(self) -> usize {
         if self.majority() > Self::ONE_IS_SOUND { self.majority() } else { Self::ONE_IS_SOUND }

@@ -177,6 +177,8 @@ impl Version {
     pub const LOGGED_PUT_OFFS: Self = Self::RELEASE_0_6;
     /// A history through version 0 is answered with no search.
     pub const UNSEARCHED_EMPTY_HISTORY: Self = Self::RELEASE_0_6;
+    /// A split's child may begin with five voters.
+    pub const FIVE_REPLICAS: Self = Self::RELEASE_0_7;
 }
 
 impl Default for Version {

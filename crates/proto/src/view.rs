@@ -1,12 +1,18 @@
 //! The directory's picture of the cluster. Every keeper holds a copy and works from it, so shards
 //! keep serving while the directory is down.
 
+mod dealing;
 mod encoding;
+mod placement;
+mod replicas;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::dealing::Candidate;
+pub use self::placement::Placement;
+pub use self::replicas::{REPLICAS, Replicas};
 use crate::deployment::Deployment;
 use crate::effect::Salt;
 use crate::evidence::Evidence;
@@ -20,8 +26,6 @@ use crate::{
     BuildId, Entity, MachineId, Name, NodeId, Seal, Sealed, ShardId, TimelineId, Timestamp,
 };
 
-/// How many keepers hold each shard.
-pub const REPLICAS: usize = 3;
 /// In [`View::services`], this pauses every service that has no entry of its own.
 pub const OTHER_SERVICES: &str = "*";
 
@@ -86,84 +90,6 @@ pub struct Added {
     /// Those that have been on trial beside the active build. It is written with the incoming build.
     #[serde(skip)]
     pub tried_builds: BTreeSet<BuildId>,
-}
-
-/// Where the directory wants a shard. Who votes is in the shard's own log, and its leader changes
-/// that, one safe step at a time, until it matches.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Placement {
-    pub replicas: [NodeId; REPLICAS],
-    /// The position in `replicas` of the one that should lead while it is well.
-    pub preferred: u8,
-    /// Counts the changes to `replicas`.
-    pub epoch: u64,
-    /// While the shard moves: those of `replicas` that have yet to be seen voting,
-    pub joining: Vec<NodeId>,
-    /// and the keepers that they replace, which keep their copies until then.
-    pub leaving: Vec<NodeId>,
-    /// The shard has been seen to serve, so replicas that are all empty have lost their data.
-    pub has_started: bool,
-    /// See [`Placement::joined_at`]. The `encoding` module writes it after the view's other fields.
-    #[serde(skip)]
-    pub joined: BTreeMap<NodeId, u64>,
-}
-
-impl Placement {
-    /// For a shard that has yet to start.
-    pub fn new(replicas: [NodeId; REPLICAS]) -> Self {
-        let (preferred, epoch, joining, leaving, has_started, joined) = Default::default();
-        Self { replicas, preferred, epoch, joining, leaving, has_started, joined }
-    }
-
-    /// Every keeper that has a replica, or is to get one.
-    pub fn holders(&self) -> impl Iterator<Item = NodeId> + Clone {
-        self.replicas.iter().chain(&self.leaving).copied()
-    }
-
-    pub fn is_held_by(&self, keeper: NodeId) -> bool {
-        self.holders().any(|holder| holder == keeper)
-    }
-
-    pub fn is_moving(&self) -> bool {
-        !self.leaving.is_empty()
-    }
-
-    /// For a holder that was none when the shard was last at rest: the epoch in which it became one,
-    /// even if that move has been called off. An older membership that lists it means an earlier replica.
-    pub fn joined_at(&self, keeper: NodeId) -> Option<u64> {
-        if !self.joined.is_empty() {
-            return self.joined.get(&keeper).copied();
-        }
-        // The move is from before `Version::ADDED_VIEW_FIELDS`. Each keeper that is leaving has added one to the
-        // epoch, and so has calling the move off.
-        let is_called_off = self.joining.is_empty();
-        let newcomers = if is_called_off { &self.leaving } else { &self.joining };
-        let moves = self.leaving.len() as u64 + u64::from(is_called_off);
-        newcomers.contains(&keeper).then(|| (self.epoch + 1).saturating_sub(moves))
-    }
-
-    /// Whether this keeper has been seen voting and is to stay, so that only a fault can empty its log.
-    pub fn counts_on_log_of(&self, keeper: NodeId) -> bool {
-        self.has_started && self.replicas.contains(&keeper) && self.joined_at(keeper).is_none()
-    }
-
-    /// Begins a move, or calls one off if `to` was leaving.
-    pub fn replace(&mut self, from: NodeId, to: NodeId) {
-        let known = self.holders().filter_map(|it| Some((it, self.joined_at(it)?)));
-        self.joined = known.chain((!self.is_held_by(to)).then_some((to, self.epoch + 1))).collect();
-        self.replicas = self.replicas.map(|node| if node == from { to } else { node });
-        self.joining.retain(|node| *node != from);
-        match self.leaving.iter().position(|node| *node == to) {
-            Some(at) => _ = self.leaving.remove(at),
-            None => self.joining.push(to),
-        }
-        self.leaving.push(from);
-        self.epoch += 1;
-    }
-
-    pub fn preferred_node(&self) -> NodeId {
-        self.replicas[usize::from(self.preferred) % REPLICAS]
-    }
 }
 
 /// A shard's placement as of one epoch. A change that was decided on an earlier one is refused.
@@ -359,6 +285,12 @@ pub enum Change {
     /// A forced recovery may have lost commits. This pauses every service, withdraws every declaration
     /// of deduplication, and puts undated keys in doubt.
     NoteLoss,
+    /// The shard is to have these replicas, which are its present ones with two more or two fewer. An operator
+    /// orders this for the directory, and the balancer gives every other shard [that size](View::replica_count).
+    Resize {
+        at: ShardEpoch,
+        replicas: Replicas,
+    },
 }
 
 impl ServicePolicy {
@@ -405,7 +337,7 @@ impl View {
     /// The first view of a cluster: its keepers, with shards and leaders dealt out in turn.
     /// Whoever founds the cluster gives it its history.
     pub fn founding(shape: Shape, keepers: Vec<Node>) -> Self {
-        Self::dealt(shape.copies, SlotMap::unsplit(shape.shards), None, keepers)
+        Self::dealt(shape.copies, REPLICAS, SlotMap::unsplit(shape.shards), None, keepers)
     }
 
     /// Gives a restored cluster's first view the retention of the cluster that was backed up.
@@ -417,13 +349,19 @@ impl View {
     }
 
     /// As [`View::founding`], for shards that may have split already, as those of a backup.
-    pub fn dealt(copies: u8, slots: SlotMap, split: Option<Split>, keepers: Vec<Node>) -> Self {
+    pub fn dealt(
+        copies: u8,
+        replicas: usize,
+        slots: SlotMap,
+        split: Option<Split>,
+        keepers: Vec<Node>,
+    ) -> Self {
         let ids: Vec<NodeId> = keepers.iter().map(Node::id).collect();
         let shards =
             slots.shards().chain(split.map(|split| split.child)).chain([ShardId::DIRECTORY]);
         let place = |shard: ShardId| {
             let first = usize::from(shard.0);
-            Placement::new(std::array::from_fn(|nth| ids[(first + nth) % ids.len()]))
+            Placement::new((first..first + replicas).map(|nth| ids[nth % ids.len()]))
         };
         Self {
             history: TimelineId::default(),
@@ -488,7 +426,7 @@ impl View {
         self.splitting.split()
     }
 
-    /// Whether this is a split's child that has yet to be seen with three voters. Callers do not
+    /// Whether this is a split's child that has yet to be seen with all its voters. Callers do not
     /// depend on it, and it may have no leader for some time.
     pub fn is_unstarted_child(&self, shard: ShardId) -> bool {
         shard == self.slots.next_shard()
@@ -542,6 +480,11 @@ impl View {
     /// The keepers that hold a shard, among them any that it is moving to or from.
     pub fn replicas(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + Clone {
         self.placement.get(&shard).into_iter().flat_map(Placement::holders)
+    }
+
+    /// How many replicas each shard is to have.
+    pub fn replica_count(&self) -> usize {
+        self.placement.get(&ShardId::DIRECTORY).map_or(REPLICAS, |it| it.replicas.len())
     }
 
     /// Whether `to` is a keeper that shares no machine with the replicas that would stay.

@@ -4,9 +4,10 @@
 //! The first release wrote no marker or header. All that precedes such an entry's seal is payload.
 
 use serde::{Deserialize, Serialize};
-use twinrun_proto::disk::{LogEntry, LogId};
+use twinrun_proto::disk::{LogEntry, LogId, TERMS_PER_RECOVERY};
 use twinrun_proto::proof::{Agreement, Place};
 use twinrun_proto::version::Version;
+use twinrun_proto::view::REPLICAS;
 use twinrun_proto::{NodeId, Seal, ShardId, Timestamp, codec};
 
 use crate::Membership;
@@ -48,12 +49,25 @@ impl Vote {
 pub struct Election {
     pub before: LogId,
     pub first: LogEntry,
+    /// The membership at `before`, unless it has been lost with a store.
+    pub electorate: Option<Membership>,
 }
 
 impl Election {
     /// Whether the entry is intact, and its votes bear it out.
     pub fn is_sound(&self, shard: ShardId) -> bool {
         check(shard, self.before, std::slice::from_ref(&self.first), self.first.term).is_ok()
+            && self.has_enough_votes()
+    }
+
+    /// Repeats the candidate's count, as one that miscounts could otherwise lead five with two.
+    fn has_enough_votes(&self) -> bool {
+        let votes = parse(&self.first).and_then(|it| it.header?.votes);
+        let (Some(votes), Some(electorate)) = (votes, &self.electorate) else { return true };
+        // Any vote is enough for three seats, and an operator's order for any number.
+        electorate.quorum().seats() <= REPLICAS
+            || self.first.term.is_multiple_of(TERMS_PER_RECOVERY)
+            || electorate.could_elect(|node| votes.iter().any(|it| it.node == node))
     }
 }
 
@@ -168,6 +182,31 @@ mod tests {
             (entry(3, 6, Some(Vec::new())), unelected),
         ] {
             assert_eq!(check(SHARD, after, std::slice::from_ref(&entry), 3), expected, "{entry:?}");
+        }
+    }
+
+    #[test]
+    fn a_follower_repeats_the_count_of_votes() {
+        use crate::membership::tests::{membership, replicas};
+        let before = LogId { term: 2, index: 5 };
+        for (electorate, term, voters, is_sound) in [
+            ("a1 b1 c1", 3, "b1", true),
+            ("a1 b1 c1 d1 e1", 3, "b1 c1", true),
+            ("a1 b1 c1 d1 e1", 3, "b1", false),
+            ("a1 b1 c1 d1 e1", 3, "b1 b2", false),
+            ("a1 b1 c1 d1 e1", 3, "b1 f1", false),
+            ("; a1 b1 c1 d1 e1", 3, "b1", false),
+            ("a1 b1 c1 d1", 3, "b1", false),
+            ("a1 b1 c1/d1", 3, "b1", true),
+            ("a1 b1 c1 d1 e1", TERMS_PER_RECOVERY, "b1", true),
+            // Release 0.6 elected so in the middle of a move.
+            ("a1 b1; c1 d1", 3, "b1", true),
+        ] {
+            let votes =
+                replicas(voters).into_iter().map(|it| Vote::new(SHARD, term, it.node, before));
+            let first = entry(term, 6, Some(votes.collect()));
+            let election = Election { before, first, electorate: Some(membership(electorate)) };
+            assert_eq!(election.is_sound(SHARD), is_sound, "{voters} under {electorate}");
         }
     }
 

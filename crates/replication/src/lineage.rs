@@ -2,7 +2,7 @@
 //! disks do in a rehearsal.
 //!
 //! Such logs have one history ID, and may give different entries the same term and index. But copies
-//! can only start with a unanimous election, whose first entry lists the random incarnations of the
+//! can only start with a cold election, whose first entry lists the random incarnations of the
 //! processes that took part. So a replica remembers those entries, also after it has compacted them.
 
 use bytes::Bytes;
@@ -22,16 +22,16 @@ const HEAD_MARKER: u8 = 0x82;
 /// The same in releases 0.3 and 0.4, whose lineages list no recoveries.
 const EARLIER_HEAD_MARKER: u8 = 0x81;
 
-/// The entry that begins a term with no voters, as the winner of a unanimous election does.
+/// The entry that begins a term with no voters, as the winner of a cold election does.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Generation {
     pub begins: LogId,
     /// Of the entry's membership.
     seal: Seal,
     /// The nodes whose word joins it to the log before it: one that voted as the very process which that
-    /// log lists, or else all the electors. Release 0.5 and earlier always stored all.
+    /// log lists, or else all that voted. Release 0.5 and earlier always stored all.
     supporters: Vec<NodeId>,
-    /// Voters were promoted in that term. Two disks had the entry by then, so every later leader
+    /// Voters were promoted in that term. The entry was secured by then, so every later leader
     /// has it too, whether or not this replica has seen a proof.
     is_established: bool,
 }
@@ -163,9 +163,9 @@ impl Lineage {
                 let (seal, is_established) = (members.seal(), has_voters(end.index));
                 let listed = log.membership_at(before.index);
                 let is_listed = |it: &ReplicaId| listed.is_some_and(|all| all.is_elector(*it));
-                let supporters = match members.electors().find(is_listed) {
+                let supporters = match members.named().find(is_listed) {
                     Some(process) => vec![process.node],
-                    None => members.electors().map(|it| it.node).collect(),
+                    None => members.named().map(|it| it.node).collect(),
                 };
                 self.generations.push(Generation { begins, seal, supporters, is_established });
             }

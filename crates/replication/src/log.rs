@@ -181,9 +181,10 @@ impl Log {
 
     /// The same, with the entries themselves. Fails with the index of one that cannot be read.
     pub fn uncommitted_elections(&self, read: Reader) -> Result<Vec<Election>, u64> {
-        let election = |(before, LogId { index, .. })| {
+        let election = |(before, LogId { index, .. }): (LogId, LogId)| {
             let first = self.read(index, 0, read).ok().and_then(|it| it.into_iter().next());
-            Ok(Election { before, first: first.ok_or(index)? })
+            let electorate = self.membership_at(before.index).cloned();
+            Ok(Election { before, first: first.ok_or(index)?, electorate })
         };
         self.uncommitted_term_changes().map(election).collect()
     }
@@ -210,7 +211,7 @@ impl Log {
         self.memberships.iter().rfind(|(from, _)| *from <= index).map(|(_, members)| members)
     }
 
-    /// It is not the last membership if unanimous elections have promoted nobody since.
+    /// It is not the last membership if cold elections have promoted nobody since.
     pub(crate) fn last_membership_with_voters(&self) -> Option<&Membership> {
         self.memberships.iter().map(|(_, members)| members).rfind(|it| it.voters().next().is_some())
     }

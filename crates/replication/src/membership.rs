@@ -1,8 +1,10 @@
 //! Who takes part in a group, and in which role.
 
 use serde::{Deserialize, Serialize};
-use twinrun_proto::view::REPLICAS;
 use twinrun_proto::{Incarnation, NodeId, Quorum, Seal};
+
+/// Stands for the process of a standby that took no part in the election which listed it.
+pub const ABSENT: Incarnation = Incarnation(0);
 
 /// Drawn at random when a replica is first stored on a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -19,13 +21,15 @@ pub struct ReplicaId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Role {
-    /// Counts towards commits and elections.
+    /// Holds a seat, and counts towards commits and elections.
     Voter,
-    /// On its way to or from being a voter. It gives no verdicts, but its node must be heard in a
-    /// unanimous election, because some other log may already, or still, list it as a voter.
+    /// Its node has a seat, which is vacant. It gives no verdicts, but counts in a cold election,
+    /// because some other log may already, or still, list a voter there.
     Standby,
     /// Is sent the log, and counts for nothing. So is any replica that is not listed at all.
     Learner,
+    /// A voter that is the leaver or the newcomer of a move. The others can go on without both.
+    Sharer,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -68,33 +72,73 @@ impl Membership {
     }
 
     pub fn voters(&self) -> impl Iterator<Item = ReplicaId> + Clone {
-        self.with_role(Role::Voter)
+        let voting = self.members.iter().filter(|it| matches!(it.role, Role::Voter | Role::Sharer));
+        voting.map(|member| member.replica)
     }
 
-    /// The voters and the standbys.
+    /// Whether it is in the middle of a move, which only the removal of a [sharer](Role::Sharer) ends.
+    pub fn is_shared(&self) -> bool {
+        self.with_role(Role::Sharer).next().is_some()
+    }
+
+    /// The voters and the standbys: one for each seat.
     pub fn electors(&self) -> impl Iterator<Item = ReplicaId> + Clone {
         self.voters().chain(self.with_role(Role::Standby))
     }
 
-    /// The two standbys of a move share one seat.
+    /// The electors that are not [`ABSENT`].
+    pub fn named(&self) -> impl Iterator<Item = ReplicaId> + Clone {
+        self.electors().filter(|elector| elector.incarnation != ABSENT)
+    }
+
+    pub fn seat_of(&self, node: NodeId) -> Option<ReplicaId> {
+        self.electors().find(|elector| elector.node == node)
+    }
+
     pub fn quorum(&self) -> Quorum {
-        Quorum::of(self.electors().count().min(REPLICAS))
+        Quorum::of(self.electors().count())
     }
 
     /// Whether these include a majority of the seats, each by the very process that is listed as its voter.
+    ///
+    /// The leaver and the newcomer of a move often share a zone, and so fail together. So it is also enough
+    /// that those which stay are a majority both before and after the move.
     pub fn has_majority_in(&self, replicas: &[ReplicaId]) -> bool {
-        self.voters().filter(|voter| replicas.contains(voter)).count() >= self.quorum().majority()
+        let staying = self.with_role(Role::Voter).filter(|it| replicas.contains(it));
+        self.voters().filter(|it| replicas.contains(it)).count() >= self.quorum().majority()
+            || self.is_shared() && staying.count() >= self.quorum_at_rest().majority()
     }
 
-    /// False at the start of a term that no majority elected, until standbys are promoted.
+    /// Whether these nodes, with a candidate, are enough for any kind of election but a forced one.
+    pub fn could_elect(&self, nodes: impl Fn(NodeId) -> bool) -> bool {
+        let votes = self.electors().filter(|it| nodes(it.node)).count();
+        votes + 1 >= self.quorum_at_rest().majority() || self.has_too_few_voters()
+    }
+
+    /// Takes both sharers of a seat for one.
+    fn quorum_at_rest(&self) -> Quorum {
+        Quorum::of(self.quorum().seats() - usize::from(self.is_shared()))
+    }
+
+    /// Only release 0.6 and earlier ones stored this. Two voters were a majority then, beside any standbys.
+    fn has_too_few_voters(&self) -> bool {
+        self.voters().next().is_some() && !self.can_commit()
+    }
+
+    /// Whether these, which may be any processes of their nodes, include a [cold quorum](Quorum::cold).
+    /// Disks that have replaced the listed ones count as one node between them, as only one may be faulty.
+    pub fn has_cold_quorum_in(&self, replicas: &[ReplicaId]) -> bool {
+        let heard = replicas.iter().filter(|it| !self.is_fenced(it.disk));
+        let are_listed = heard.filter_map(|it| Some(self.seat_of(it.node)?.disk == it.disk));
+        let (all, listed) = (are_listed.clone().count(), are_listed.filter(|it| *it).count());
+        let quorum = self.quorum();
+        let needed = if self.has_too_few_voters() { quorum.seats() } else { quorum.cold() };
+        self.is_founded() && all.min(listed + 1) >= needed
+    }
+
+    /// False at the start of a term that no majority elected, until seats are filled.
     pub fn can_commit(&self) -> bool {
         self.voters().count() >= self.quorum().verdicts()
-    }
-
-    /// Whether it has some voter and at least four electors, as it does in the middle of a move.
-    /// All but one of those electors can then elect a leader.
-    pub fn has_spare_elector(&self) -> bool {
-        self.voters().next().is_some() && self.electors().count() > REPLICAS
     }
 
     /// Whether this disk is one of two that are the only electors, or would be after one more step.
@@ -115,6 +159,13 @@ impl Membership {
         self.electors().any(|elector| elector == replica)
     }
 
+    /// Whether listing this replica would fence another disk of its node.
+    pub fn lists_other_disk_than(&self, replica: ReplicaId) -> bool {
+        self.members
+            .iter()
+            .any(|it| it.replica.node == replica.node && it.replica.disk != replica.disk)
+    }
+
     pub fn is_fenced(&self, disk: DiskId) -> bool {
         self.fenced.contains(&disk)
     }
@@ -131,11 +182,6 @@ impl Membership {
         }
     }
 
-    /// Gives everyone who has one role another.
-    pub fn reassign(&mut self, from: Role, to: Role) {
-        self.members.iter_mut().filter(|it| it.role == from).for_each(|it| it.role = to);
-    }
-
     /// Forgets the learners whose nodes no longer hold the shard.
     pub fn retain_learners(&mut self, holders: &[NodeId]) {
         self.members.retain(|it| it.role != Role::Learner || holders.contains(&it.replica.node));
@@ -150,18 +196,25 @@ pub(crate) mod tests {
     pub fn replica(name: &str) -> ReplicaId {
         let [letter, digit] = name.as_bytes().try_into().unwrap();
         let node = NodeId(letter.to_ascii_lowercase().into());
-        ReplicaId { node, disk: DiskId(letter.into()), incarnation: Incarnation(digit.into()) }
+        ReplicaId {
+            node,
+            disk: DiskId(letter.into()),
+            incarnation: Incarnation((digit - b'0').into()),
+        }
     }
 
     pub fn replicas(names: &str) -> Vec<ReplicaId> {
         names.split_whitespace().map(replica).collect()
     }
 
-    /// Voters, and standbys after a semicolon.
+    /// Voters, and standbys after a semicolon. `"a0"` is [`ABSENT`], and `"c1/d1"` share a seat.
     pub fn membership(names: &str) -> Membership {
         let (voters, standbys) = names.split_once(';').unwrap_or((names, ""));
         let mut membership = Membership::default();
-        replicas(voters).into_iter().for_each(|it| membership.set(it, Role::Voter));
+        for seat in voters.split_whitespace() {
+            let role = if seat.contains('/') { Role::Sharer } else { Role::Voter };
+            seat.split('/').for_each(|name| membership.set(replica(name), role));
+        }
         replicas(standbys).into_iter().for_each(|it| membership.set(it, Role::Standby));
         membership
     }

@@ -52,16 +52,22 @@ impl Packet {
         matches!(self.message.body, Body::RequestVote(_) | Body::Vote { .. } | Body::TimeoutNow(_))
     }
 
-    /// If this asks for a vote: the one that `voter` gives, which stands for an empty disk.
+    /// If this asks for a vote or a pledge: the one that `voter` gives, which stands for an empty disk.
     ///
-    /// A keeper whose disk has forked answers so. The others can then hold a unanimous election
-    /// before an operator has emptied that disk. A forced election does without it.
+    /// A keeper whose disk has forked answers so. The others can then hold a cold election before an
+    /// operator has emptied that disk. It is the faulty keeper, so no quorum relies on its word.
+    /// A forced election does without it.
     pub fn abstention(&self, shard: ShardId, from: NodeId, voter: ReplicaId) -> Option<Self> {
-        let Body::RequestVote(candidacy) = self.message.body else { return None };
-        let vote = Some(Vote::new(shard, candidacy.term, voter.node, LogId::default()));
-        let body = Body::Vote { candidacy, voter, vote };
+        let body = match self.message.body {
+            Body::RequestVote(candidacy) if !candidacy.is_forced => {
+                let vote = Some(Vote::new(shard, candidacy.term, voter.node, LogId::default()));
+                Body::Vote { candidacy, voter, vote }
+            }
+            Body::AskPledge(first) => Body::Pledge(voter, first),
+            _ => return None,
+        };
         let message = Message { term: 0, body, entries: Vec::new() };
-        (self.seal == self.seal_from(shard, from) && !candidacy.is_forced).then(|| {
+        (self.seal == self.seal_from(shard, from)).then(|| {
             Self::new(shard, (voter.node, None), message, Piggyback::Abstention, Descent::default())
         })
     }
@@ -103,7 +109,7 @@ pub struct Ages {
 /// Where the sender's log comes from. The default is an empty log's.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Descent {
-    /// Names the log's last unanimous election.
+    /// Names the log's last cold election.
     pub tip: Seal,
     /// Left out if the receiver is taken to have the same tip.
     pub lineage: Option<Box<Lineage>>,
@@ -170,6 +176,10 @@ pub enum Body {
     Pulse,
     /// Only carries the packet's [`Ages`].
     Ages,
+
+    /// The winner of a cold election asks a supporter to refuse every log that ends before this entry.
+    AskPledge(LogId),
+    Pledge(ReplicaId, LogId),
 }
 
 impl Body {
@@ -178,6 +188,7 @@ impl Body {
         match self {
             Self::Ack(sender, _)
             | Self::AskMembership(sender, _)
+            | Self::Pledge(sender, _)
             | Self::Vote { voter: sender, .. }
             | Self::RequestVote(Candidacy { candidate: sender, .. }) => Some(*sender),
             _ => None,

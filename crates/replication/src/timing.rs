@@ -52,8 +52,8 @@ pub const SUCCESSOR_SILENCE: Duration = ms(40);
 /// How long the preferred replica must have been well before it is given the lead back.
 pub const PREFERRED_WELL_FOR: Duration = ms(3000);
 
-/// A replica that is silent for this long is absent. It is logged out of the quorum, so that one of the
-/// other two can restart or lose its disk. They hold their logs for it until it has caught up.
+/// A replica that is silent for this long is absent. It loses its seat if the others could otherwise not
+/// restart or lose a disk. They hold their logs for it until it has caught up.
 pub const ABSENT_AFTER: Duration = ms(1500);
 /// A move is hopeless if its leader has not heard from the new keeper for this long.
 pub const OUT_OF_REACH_AFTER: Duration = ms(5000);
@@ -66,7 +66,7 @@ pub const CLOCK_DRIFT_ONE_IN: u32 = 1000;
 pub const STANDSTILL_ALLOWED: Duration = ms(60_000);
 /// A replica passes on to each peer what it has heard of the others' clocks this often.
 pub const PASS_ON_AGES_EVERY: Duration = ms(200);
-/// A change of membership is taken back if a voter that it relies on falls silent for this long.
+/// A vacant seat is kept for this long after a change, for a keeper that may be about to fill it.
 pub const CHANGE_PATIENCE: Duration = ms(300);
 /// A follower is level with its leader only if it syncs each entry within this long.
 pub const LEVEL_WITHIN: Duration = ms(1000);

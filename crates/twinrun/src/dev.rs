@@ -9,6 +9,7 @@ use twinrun_local::{Cluster, Options};
 use twinrun_net::{Dialer, shutdown_signal};
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::timeline::Affiliation;
+use twinrun_proto::view::REPLICAS;
 
 const POLL: Duration = Duration::from_millis(25);
 const PROGRESS: Duration = Duration::from_secs(2);
@@ -18,9 +19,15 @@ pub struct Args {
     /// Holds all data. A second start on it resumes the cluster
     #[arg(long)]
     dir: PathBuf,
-    /// How many keepers: 3 or more
-    #[arg(long, value_name = "N", default_value_t = Options::KEEPERS)]
-    keepers: usize,
+    /// How many keepers [default: one for each replica]
+    #[arg(long, value_name = "N")]
+    keepers: Option<usize>,
+    /// How many keepers hold each shard at the first start [default: 3]
+    #[arg(long, value_name = "3|5", value_parser = crate::init::replica_count)]
+    replicas: Option<usize>,
+    /// Deal the keepers and workers to so many zones, in turn [default: 3 with five replicas, or else none]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..=26))]
+    zones: Option<u8>,
     /// How many workers
     #[arg(long, value_name = "N", default_value_t = Options::WORKERS)]
     workers: usize,
@@ -65,9 +72,13 @@ fn service(text: &str) -> Result<(String, String), String> {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let Args { dir, keepers, workers, copies, shards, port, app, allow_faults, .. } = args;
+    let Args { dir, replicas, workers, copies, shards, port, app, allow_faults, .. } = args;
+    let first_replicas = replicas.map_or_else(|| Options::replicas_in(&dir), Ok)?;
+    let keepers = args.keepers.unwrap_or(first_replicas);
     let mut options = Options {
         keepers,
+        replicas,
+        zones: args.zones.unwrap_or(if first_replicas > REPLICAS { 3 } else { 0 }),
         workers,
         copies,
         shards,

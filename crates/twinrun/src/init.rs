@@ -8,7 +8,7 @@ use anyhow::ensure;
 use twinrun_net::config::{DEFAULT_COPIES, Founder, KEEPER_PORT, split_address};
 use twinrun_net::provision::{CERTIFICATE_DAYS, Folder};
 use twinrun_net::{Identity, Scope};
-use twinrun_proto::view::Role;
+use twinrun_proto::view::{REPLICAS, Replicas, Role};
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -17,10 +17,13 @@ pub struct Args {
     later: Option<Later>,
     #[command(flatten)]
     place: NodeSite,
-    /// A founding keeper's address, and its zone if it has one. Give three or more
+    /// A founding keeper's address, and its zone if it has one. Give at least one for each replica
+    /// [default: keeper-0, keeper-1 and so on]
     #[arg(long = "keeper", value_name = "HOST[:PORT][@ZONE]")]
-    #[arg(default_values = ["keeper-0", "keeper-1", "keeper-2"])]
     keepers: Vec<String>,
+    /// How many keepers hold each shard. Five bear two faults at once, and are advised for production
+    #[arg(long, value_name = "3|5", default_value_t = REPLICAS, value_parser = replica_count)]
+    replicas: usize,
     /// A further name under which every founder serves HTTPS, such as a load balancer's. Repeatable
     #[arg(long = "host", value_name = "HOST")]
     shared_hosts: Vec<String>,
@@ -150,9 +153,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn create(args: &Args) -> anyhow::Result<()> {
-    let founders: Vec<Founder> = args.keepers.iter().enumerate().map(founder).collect();
+    let keepers = match args.keepers.is_empty() {
+        true => (0..args.replicas).map(|n| format!("keeper-{n}")).collect(),
+        false => args.keepers.clone(),
+    };
+    let founders: Vec<Founder> = keepers.iter().enumerate().map(founder).collect();
     let mut hosts = Vec::new();
-    for (Founder { address, .. }, given) in founders.iter().zip(&args.keepers) {
+    for (Founder { address, .. }, given) in founders.iter().zip(&keepers) {
         let (host, _) =
             split_address(address).map_err(|fix| anyhow::anyhow!("--keeper {given:?}: {fix}"))?;
         ensure!(
@@ -162,7 +169,7 @@ fn create(args: &Args) -> anyhow::Result<()> {
         hosts.push(host);
     }
     let folder = args.place.folder();
-    folder.create(args.copies, args.shards, founders.clone())?;
+    folder.create(args.copies, args.replicas, args.shards, founders.clone())?;
     for (Founder { name, .. }, host) in founders.iter().zip(hosts) {
         let hosts = [&[host.into()], &args.shared_hosts[..]].concat();
         folder.issue(Role::Keeper, name, &hosts, CERTIFICATE_DAYS)?;
@@ -191,6 +198,11 @@ fn create(args: &Args) -> anyhow::Result<()> {
     println!("  YOUR-WORKER --config twinrun.toml --credentials NAME.pem");
     println!("Give each client ca.pem and a file from tokens/.");
     Ok(())
+}
+
+pub fn replica_count(text: &str) -> Result<usize, String> {
+    let count = text.parse().unwrap_or(0);
+    Replicas::check_size(count).map(|()| count)
 }
 
 fn founder((n, text): (usize, &String)) -> Founder {

@@ -27,6 +27,9 @@ pub struct Args {
     /// Make a whole cluster in this new folder, for `twinrun dev --dir`
     #[arg(long, conflicts_with = "NewKeeper", required_unless_present = "NewKeeper")]
     dir: Option<PathBuf>,
+    /// How many keepers that cluster has, each with every shard [default: 3]
+    #[arg(long, value_name = "3|5", requires = "dir", value_parser = crate::init::replica_count)]
+    replicas: Option<usize>,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -115,7 +118,9 @@ impl From<EffectRow> for LaterEffect {
     }
 }
 
-pub fn run(Args { source, kind, dir, output, point, keeper }: Args) -> anyhow::Result<()> {
+pub fn run(
+    Args { source, kind, dir, replicas, output, point, keeper }: Args,
+) -> anyhow::Result<()> {
     twinrun_net::logging::init();
     twinrun_net::allow_many_sockets()?;
     let kind = if kind.copy { RestoreKind::Copy } else { RestoreKind::Replacement };
@@ -135,7 +140,11 @@ pub fn run(Args { source, kind, dir, output, point, keeper }: Args) -> anyhow::R
     };
     let keepers = match keeper {
         Some(keeper) => vec![keeper],
-        None => configure_local_cluster(&dir.expect("clap requires one of them"), backup.copies())?,
+        None => configure_local_cluster(
+            &dir.expect("clap requires one of them"),
+            backup.copies(),
+            replicas,
+        )?,
     };
     keepers.iter().try_for_each(|keeper| backup.restore(keeper, kind))?;
     let report = Report {
@@ -270,9 +279,15 @@ impl NewKeeper {
     }
 }
 
-fn configure_local_cluster(dir: &Path, copies: u8) -> anyhow::Result<Vec<Keeper>> {
+fn configure_local_cluster(
+    dir: &Path,
+    copies: u8,
+    replicas: Option<usize>,
+) -> anyhow::Result<Vec<Keeper>> {
     let (folder, manifest) = Cluster::configure(&Options {
         copies: Some(copies),
+        replicas,
+        keepers: replicas.unwrap_or(Options::KEEPERS),
         ..Options::new(std::env::current_exe()?, dir)
     })?;
     let keepers = manifest.nodes.into_iter().filter_map(|node| {

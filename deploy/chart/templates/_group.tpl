@@ -121,6 +121,10 @@ env:
   - name: TWINRUN_MACHINE
     valueFrom:
       fieldRef: {fieldPath: spec.nodeName}
+  # Kubernetes 1.35 and later copy this label from the node. Earlier ones leave it empty.
+  - name: TWINRUN_ZONE
+    valueFrom:
+      fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
   - {name: TWINRUN_CREDENTIALS, value: /etc/twinrun/node.pem}
   - {name: TWINRUN_CONFIG, value: /etc/twinrun/config/twinrun.toml}
   - {name: TWINRUN_LOG_FORMAT, value: json}

@@ -103,13 +103,14 @@ impl Cluster {
 
         let founders =
             names("keeper", plan.keepers - plan.newcomers).map(|name| keeper_node(&plan, name));
+        let slots = twinrun_proto::slots::SlotMap::unsplit(plan.shape.shards);
         let mut founding = View {
             // Every other cluster is one that was founded without a salt.
             beginning: match plan.seed % 2 {
                 0 => Beginning::Empty,
                 _ => Beginning::Founding(Salt::new(plan.seed)),
             },
-            ..View::founding(plan.shape, founders.collect())
+            ..View::dealt(plan.shape.copies, plan.first_replicas, slots, None, founders.collect())
         };
         if plan.has(Feature::Spare) {
             founding.placement.insert(

@@ -30,6 +30,8 @@ pub enum Feature {
     Spare,
     /// Most keepers have room for a few states only, and fetch the others from their disks.
     ColdStates,
+    /// The shards begin with five replicas or grow to them, and may change their size again. Two keepers fail at once.
+    FiveReplicas,
 }
 
 impl Feature {
@@ -39,7 +41,7 @@ impl Feature {
             Self::ColdStates => 0.5,
             Self::Archive => 0.4,
             Self::Coins | Self::Purses | Self::Diaries | Self::Lockers | Self::Tickets => 0.3,
-            Self::ColdHistory | Self::CopiedDisks | Self::Spare => 0.2,
+            Self::ColdHistory | Self::CopiedDisks | Self::Spare | Self::FiveReplicas => 0.2,
         }
     }
 
@@ -54,6 +56,13 @@ impl Feature {
             Self::CopiedDisks => plan.add_trouble(Trouble::CopiedDisks, 4),
             Self::ColdStates => plan.add_trouble(Trouble::FullMemory, 8),
             Self::Spare => plan.add_trouble(Trouble::Split, 4),
+            Self::FiveReplicas => {
+                plan.keepers += 2;
+                plan.first_replicas = if plan.seed % 4 < 2 { 5 } else { 3 };
+                plan.zones = if plan.seed.is_multiple_of(3) { 0 } else { 3 };
+                plan.add_trouble(Trouble::TwoKeepers, 4);
+                plan.add_trouble(Trouble::Resize, 8);
+            }
             _ => {}
         }
     }
@@ -63,6 +72,9 @@ impl Feature {
         match self {
             Self::Archive => _ = cluster.await_archive(),
             Self::ColdHistory => cluster.start_moving_history(),
+            Self::FiveReplicas => {
+                assert!(cluster.resize(5), "the shards do not grow to five replicas")
+            }
             _ => {}
         }
     }

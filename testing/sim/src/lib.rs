@@ -57,6 +57,7 @@ mod rehearsals;
 mod restores;
 mod runbook;
 mod scale;
+mod sizes;
 mod splits;
 #[cfg(test)]
 mod staged;

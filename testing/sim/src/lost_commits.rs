@@ -15,13 +15,13 @@ use twinrun_client::{Error, Patience};
 use twinrun_proto::admin::{ParkedSend, SendAction};
 use twinrun_proto::commits::Cause;
 use twinrun_proto::stream::PendingSend;
-use twinrun_proto::view::{REPLICAS, View};
-use twinrun_proto::{Entity, ShardId};
+use twinrun_proto::view::View;
+use twinrun_proto::{Entity, Quorum, ShardId};
 
 use crate::audit::unfinished;
 use crate::plan::pick;
 use crate::workload::{self, Kind, PATIENT};
-use crate::{Cluster, Failure, Feature, Host, Image};
+use crate::{Cluster, Failure, Feature, Host};
 
 const SECOND: Duration = Duration::from_secs(1);
 pub(crate) const UNDONE_SPLIT: &str = "may have only one half";
@@ -79,7 +79,7 @@ impl Cluster {
         let features = self.plan.features.clone();
         self.plan.features.retain(|it| *it == Feature::Purses);
         self.record.purses.may_be_torn = true;
-        let exposure = self.lose_two_disks();
+        let exposure = self.lose_all_disks_but_one();
         self.load(20, Duration::ZERO, 3 * SECOND);
         self.run_for(SECOND);
         let deadline = self.world.now + 120 * SECOND;
@@ -109,13 +109,14 @@ impl Cluster {
         Ok(())
     }
 
-    /// Two keepers lose their disks while the third is behind.
-    fn lose_two_disks(&mut self) -> Exposure {
+    /// The other keepers of a shard lose their disks while one is behind.
+    fn lose_all_disks_but_one(&mut self) -> Exposure {
         let view = self.newest_view();
         let shard = ShardId(self.world.dice.random_range(0..view.slots.count()));
-        let mut holders = view.placement[&shard].replicas.map(|it| self.world.network.hosts[&it]);
-        holders.rotate_left(self.world.dice.random_range(0..REPLICAS));
-        let [behind, lost @ ..] = holders;
+        let replicas = view.placement[&shard].replicas;
+        let mut holders = Vec::from_iter(replicas.iter().map(|it| self.world.network.hosts[it]));
+        holders.rotate_left(self.world.dice.random_range(0..replicas.len()));
+        let (behind, lost) = (holders[0], &holders[1..]);
 
         let since = self.world.now.0;
         self.load(10, Duration::ZERO, SECOND / 50);
@@ -131,6 +132,7 @@ impl Cluster {
         self.leave_consumers(shard);
 
         info!("fault: a shard loses commits");
+        let empty = self.disk_after_loss(holders.len());
         if self.plan.loses_split {
             self.cut_power(behind);
             self.world.network.tampering = None;
@@ -139,7 +141,7 @@ impl Cluster {
         let shards = view.shards().chain([ShardId::DIRECTORY]);
         let shards = shards.filter(|it| self.is_exposed(*it, lost)).collect();
         let exposure = Exposure { shards, view, since, until: self.world.now.0 };
-        lost.into_iter().for_each(|keeper| self.swap_disk(keeper, Image::default()));
+        lost.iter().for_each(|keeper| self.swap_disk(*keeper, empty.clone()));
         holders.into_iter().for_each(|keeper| self.restart(keeper));
         exposure
     }
@@ -157,15 +159,18 @@ impl Cluster {
         self.run_for(SECOND);
     }
 
-    /// A commit is on two disks, so it is lost only if both of those are. A log keeps none without a store.
-    fn is_exposed(&self, shard: ShardId, lost: [Host; 2]) -> bool {
+    /// A commit is on a majority of disks, so it is lost only if all of those are. A log keeps none without a store.
+    fn is_exposed(&self, shard: ShardId, lost: &[Host]) -> bool {
         let mut others = self.keepers().into_iter().filter(|it| !lost.contains(it));
         let has_store = others.clone().any(|it| self.image(it).has_store(shard));
         let holds = |keeper| self.image(keeper).end(shard).1.is_some();
         let last = |keeper| self.image(keeper).last_entry(shard);
-        let shared = last(lost[0]).min(last(lost[1]));
+        let majority = Quorum::of(lost.len() + 1).majority();
+        let mut ends = Vec::from_iter(lost.iter().copied().map(last));
+        ends.sort_unstable();
+        let shared = ends[lost.len() - majority];
         let is_kept = has_store && others.any(|it| shared.is_some() && last(it) >= shared);
-        lost.into_iter().all(holds) && !is_kept
+        lost.iter().copied().filter(|it| holds(*it)).count() >= majority && !is_kept
     }
 
     /// A recovered parent has the sends parked that its child may have run, or may never have made.

@@ -136,8 +136,9 @@ fn main() -> ExitCode {
 }
 
 fn trouble(name: &str) -> Result<Trouble, String> {
-    let all = [Trouble::ALL, &[Trouble::CopiedDisks, Trouble::FullMemory, Trouble::ArchiveOutage]]
-        .concat();
+    use Trouble::{ArchiveOutage, CopiedDisks, FullMemory, Resize, TwoKeepers};
+    let all =
+        [Trouble::ALL, &[CopiedDisks, FullMemory, ArchiveOutage, TwoKeepers, Resize]].concat();
     let found = all.iter().find(|trouble| format!("{trouble:?}") == name);
     found.copied().ok_or_else(|| format!("it must be one of {all:?}"))
 }

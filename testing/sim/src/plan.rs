@@ -21,6 +21,8 @@ pub struct Plan {
     pub seed: u64,
     pub shape: Shape,
     pub keepers: usize,
+    /// How many hold each shard at the founding.
+    pub first_replicas: usize,
     /// A keeper draws its number of lanes, between these, each time that it starts.
     pub least_lanes: u16,
     pub most_lanes: u16,
@@ -80,6 +82,7 @@ impl Plan {
             seed,
             shape: Shape { copies: 3, shards: 1 },
             keepers: 3,
+            first_replicas: 3,
             least_lanes: 1,
             most_lanes: 1,
             zones: 0,

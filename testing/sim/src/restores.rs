@@ -176,7 +176,7 @@ impl Cluster {
         };
         let founders = self.keepers().into_iter().map(founder).collect();
         let (shards, seeds, tokens, revoked, certificates) = Default::default();
-        let copies = self.plan.shape.copies;
-        Config { copies, shards, founders, seeds, tokens, revoked, certificates }
+        let (copies, replicas) = (self.plan.shape.copies, self.newest_view().replica_count());
+        Config { copies, replicas, shards, founders, seeds, tokens, revoked, certificates }
     }
 }

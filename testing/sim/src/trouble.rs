@@ -14,6 +14,10 @@ macro_rules! troubles {
             FullMemory,
             /// Every archiver hangs. Only with an archive.
             ArchiveOutage,
+            /// Two keepers, or all those of a zone, fail at once. Only with five replicas.
+            TwoKeepers,
+            /// The shards go from five replicas to three or back, and the next trouble strikes at some step of that.
+            Resize,
         }
 
         impl Trouble {

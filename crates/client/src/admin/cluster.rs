@@ -13,10 +13,10 @@ use twinrun_proto::admin::{
 };
 use twinrun_proto::client::AWAITS_WORKER;
 use twinrun_proto::timeline::Affiliation;
-use twinrun_proto::view::{Node, Role, View};
+use twinrun_proto::view::{Node, REPLICAS, Role, View};
 use twinrun_proto::{Entity, Name, NodeId, ShardId};
 
-use super::{Admin, ArchiveReport, QueueReport, ask, natural, rfc3339, sum_queues};
+use super::{Admin, ArchiveReport, QueueReport, ask, natural, rfc3339, sum_queues, zones};
 use crate::calls::Destination;
 use crate::{Error, Question, survey};
 
@@ -109,6 +109,8 @@ pub struct ShardReport {
     /// `None` if no keeper that answered says that it leads.
     pub leader: Option<String>,
     pub replicas: Vec<String>,
+    /// How many more of its keepers may fail at once before it stops.
+    pub spare_replicas: usize,
     pub term: u64,
     pub open: u64,
     /// An estimate of the calls and sends that end there.
@@ -248,6 +250,9 @@ impl Cluster {
                 .warnings
                 .push(format!("{keeper} reaches no worker, though another keeper does"));
         }
+        let usable = cluster.nodes.iter().filter(|it| it.state <= Health::Slow);
+        let usable = usable.map(|it| NodeId::of(&it.name)).collect();
+        cluster.warnings.extend(zones::warnings(view, &usable));
         cluster.warnings.extend(full_disks(view, statuses));
         cluster.warnings.extend(full_memories(view, statuses));
         cluster.warnings.extend(late_erasures(view, statuses));
@@ -359,10 +364,12 @@ fn days_until_full(lanes: &[LaneStatus]) -> Option<f64> {
 fn waiting_split(view: &View) -> Option<String> {
     let split = view.split().filter(|split| view.is_unstarted_child(split.child))?;
     let keepers: Vec<_> = view.replicas(split.child).map(|it| view.name_of(it)).collect();
+    let majority =
+        if view.placement.get(&split.child)?.replicas.len() > REPLICAS { "three" } else { "two" };
     Some(format!(
         "the split of shard {} waits until {} of {} are up",
         split.parent,
-        if view.is_forking(split.child) { "two" } else { "all" },
+        if view.is_forking(split.child) { majority } else { "all" },
         keepers.join(", ")
     ))
 }
@@ -507,7 +514,18 @@ fn shards(view: &View, statuses: &Statuses) -> Vec<ShardReport> {
         let replicas = view.replicas(shard).map(|id| view.name_of(id)).collect();
         let counts = statuses.values().flatten().filter_map(|it| it.activity.by_shard.get(&shard));
         let per_s = per_second(counts.sum());
-        (shard, ShardReport { shard, leader: None, replicas, term: 0, open: 0, per_s })
+        (
+            shard,
+            ShardReport {
+                shard,
+                leader: None,
+                replicas,
+                spare_replicas: 0,
+                term: 0,
+                open: 0,
+                per_s,
+            },
+        )
     };
     let mut reports: BTreeMap<_, _> = view.placement.keys().copied().map(blank).collect();
     for (keeper, lanes) in statuses {
@@ -517,10 +535,19 @@ fn shards(view: &View, statuses: &Statuses) -> Vec<ShardReport> {
             if status.role == ReplicaRole::Leader && status.term >= report.term {
                 report.leader = Some(view.name_of(*keeper));
                 (report.term, report.open) = (status.term, status.open);
+                // The leader takes a moment to miss a keeper that has just died.
+                report.spare_replicas =
+                    status.spare_replicas(|it| has_vote(statuses.get(&it), status.shard));
             }
         }
     }
     reports.into_values().filter(|it| !view.is_unstarted_child(it.shard)).collect()
+}
+
+fn has_vote(lanes: Option<&Vec<LaneStatus>>, shard: ShardId) -> bool {
+    let staying = lanes.into_iter().flatten().filter(|lane| !lane.is_stopping);
+    let mut replicas = staying.flat_map(|lane| &lane.shards);
+    replicas.any(|it| it.shard == shard && !matches!(it.role, ReplicaRole::Recovering(_)))
 }
 
 fn recovering(view: &View, statuses: &Statuses) -> Vec<Recovering> {
@@ -554,6 +581,7 @@ mod tests {
             open: 0,
             voters: Vec::new(),
             quorum: twinrun_proto::Quorum::of(3),
+            failing: Vec::new(),
             restorable: None,
             are_calls_paused: false,
             is_erasure_late: false,
@@ -650,6 +678,52 @@ mod tests {
         assert!(warning.starts_with("0 ") && warning.contains("build activate"), "{warning}");
         // The dashboard looks for these words.
         assert!(warning.contains("0 worker machines are usable") && warning.contains("not active"));
+    }
+
+    #[test]
+    fn a_shard_has_spare_replicas_only_where_its_leader_and_they_themselves_say_so() {
+        let keepers = ["k0", "k1", "k2", "k3", "k4"].map(|name| Node::named(name, Role::Keeper));
+        let ids = keepers.clone().map(|it| it.id());
+        let view = View::founding(Shape { copies: 3, shards: 1 }, keepers.into());
+        for (answering, failing, expected) in
+            [(5, 5, 2), (4, 5, 1), (5, 4, 1), (4, 3, 0), (2, 5, 0)]
+        {
+            let status = |keeper| ShardStatus {
+                role: if keeper == ids[0] { ReplicaRole::Leader } else { ReplicaRole::Follower },
+                voters: ids.into(),
+                quorum: twinrun_proto::Quorum::of(5),
+                failing: ids[failing..].into(),
+                ..replica(ShardId(0), Some(ids[0]))
+            };
+            let lanes = |it| vec![LaneStatus { shards: vec![status(it)], ..LaneStatus::default() }];
+            let statuses = ids[..answering].iter().map(|it| (*it, lanes(*it))).collect();
+            assert_eq!(shards(&view, &statuses)[0].spare_replicas, expected, "{answering} answer");
+        }
+    }
+
+    #[test]
+    fn a_zone_that_shards_or_crews_cannot_do_without_is_warned_of() {
+        for (keepers, workers, expected) in [
+            ("abc", "abcab", None),
+            ("aaa", "aaaaa", None),
+            ("aba", "abcab", Some("zone a would stop 2 shards")),
+            ("abc", "abcaa", Some("zone a would leave 2 worker machines, and a crew needs 3")),
+        ] {
+            let nodes = |zones: &'static str, role| {
+                zones.chars().enumerate().map(move |(nth, zone)| Node {
+                    zone: Some(zone.to_string().into()),
+                    ..Node::named(&format!("{role:?}-{nth}"), role)
+                })
+            };
+            let shape = Shape { copies: 3, shards: 1 };
+            let mut view = View::founding(shape, nodes(keepers, Role::Keeper).collect());
+            view.nodes.extend(nodes(workers, Role::Worker).map(|it| (it.id(), it)));
+            let opinions = view.nodes.keys().map(|it| (*it, vec![Health::Up])).collect();
+            let mut warnings = Cluster::new(&view, &Statuses::new(), opinions).warnings;
+            warnings.retain(|it| it.contains("zone"));
+            assert_eq!(warnings.len(), usize::from(expected.is_some()), "{warnings:?}");
+            assert!(expected.is_none_or(|it| warnings[0].contains(it)), "{warnings:?}");
+        }
     }
 
     #[test]

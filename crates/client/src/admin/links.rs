@@ -15,15 +15,16 @@ const PING_FOR: Duration = Duration::from_secs(3);
 const PING_EVERY: Duration = Duration::from_millis(50);
 
 impl Admin {
-    /// The pairs that share a shard with this keeper, and between which no ping gets there and back.
+    /// The pairs of `peers` that share a shard with this keeper, and between which no ping gets there and back.
     pub(super) async fn broken_links_beside(
         &self,
         view: &View,
         keeper: NodeId,
+        peers: BTreeSet<NodeId>,
     ) -> BTreeSet<[NodeId; 2]> {
         let mut unproven = BTreeSet::new();
         for place in view.placement.values().filter(|place| place.is_held_by(keeper)) {
-            let others = || place.holders().filter(|other| *other != keeper);
+            let others = || place.holders().filter(|other| peers.contains(other));
             let pairs = others().flat_map(|one| others().map(move |other| [one, other]));
             unproven.extend(pairs.filter(|[one, other]| one < other));
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::select_ok;
 use twinrun_proto::admin::{AdminAsk, Health, NodeAsk};
 use twinrun_proto::order::Subject;
-use twinrun_proto::view::{Change, REPLICAS, Role, View};
+use twinrun_proto::view::{Change, Role, View};
 use twinrun_proto::{BuildId, NodeId};
 
 use super::{Admin, NodeReport, ask};
@@ -86,6 +86,14 @@ impl Admin {
         select_ok(probes).await.is_ok()
     }
 
+    /// How many more keepers may fail while this one is stopped. `None` if it holds no shard.
+    pub async fn spare_replicas_without(&self, name: &str) -> Result<Option<usize>, Error> {
+        let cluster = self.cluster().await?;
+        let is_up = cluster.nodes.iter().any(|it| it.name == name && it.state != Health::Down);
+        let held = cluster.shards.iter().filter(|it| it.replicas.iter().any(|it| it == name));
+        Ok(held.map(|it| it.spare_replicas.saturating_sub(is_up.into())).min())
+    }
+
     /// What would stop working if this node stopped now. Empty means that it is safe.
     pub async fn risks_of_stopping(&self, name: &str) -> Result<Vec<String>, Error> {
         // The first view lists every node to ask, and the last shows a move that has just begun.
@@ -106,9 +114,14 @@ impl Admin {
             let build = view.nodes.get(&NodeId::of(name)).and_then(|it| it.build);
             return Ok(Vec::from_iter(build.and_then(|it| shortage(&view, it, machines_left))));
         }
-        let shares_shard = |other: &&NodeReport| {
-            let both = [NodeId::of(name), NodeId::of(&other.name)];
-            view.placement.values().any(|place| both.iter().all(|id| place.is_held_by(*id)))
+        // Five replicas can do without a keeper that is down. One that is on its way back is worth the wait.
+        let is_missed = |peer: &&NodeReport| {
+            let both = [NodeId::of(name), NodeId::of(&peer.name)];
+            let mut shared =
+                view.placement.iter().filter(|(_, it)| both.iter().all(|id| it.is_held_by(*id)));
+            let has_spare =
+                |shard| cluster.shards.iter().any(|it| it.shard == shard && it.spare_replicas > 0);
+            shared.any(|(shard, _)| peer.state != Health::Down || !has_spare(*shard))
         };
         let risk = |peer: &NodeReport| {
             let waits = cluster.recovering.iter().find(|it| it.keeper == peer.name);
@@ -122,7 +135,7 @@ impl Admin {
             };
             format!("it shares shards with {}, which {how}", peer.name)
         };
-        let unwell = others.filter(shares_shard).filter(|peer| peer.state != Health::Up);
+        let unwell = others.clone().filter(|peer| peer.state != Health::Up).filter(is_missed);
         let unsettled = unsettled_shards(&view, NodeId::of(name), node.state);
         let risks: Vec<_> = unwell.map(risk).chain(unsettled).collect();
         if !risks.is_empty() {
@@ -132,7 +145,8 @@ impl Admin {
             let [one, other] = link.map(|keeper| view.name_of(keeper));
             format!("it shares shards with {one} and {other}, which cannot reach each other")
         };
-        let links = self.broken_links_beside(&view, NodeId::of(name)).await;
+        let running = others.filter(|it| it.state != Health::Down).map(|it| NodeId::of(&it.name));
+        let links = self.broken_links_beside(&view, NodeId::of(name), running.collect()).await;
         Ok(links.into_iter().map(broken).collect())
     }
 }
@@ -166,12 +180,12 @@ fn unsettled_shards(view: &View, keeper: NodeId, health: Health) -> impl Iterato
     })
 }
 
-/// Whether the keeper holds shards, and its machine is one of just three that they could end up on.
+/// Whether the keeper holds shards, and its machine cannot be spared among those that they could end up on.
 fn has_only_successors_beside_it(view: &View, keeper: NodeId) -> bool {
     let others = view.with_role(Role::Keeper).filter(|(id, _)| *id != keeper);
     let staying = others.filter(|(id, _)| !view.draining.contains(id));
     let machines: BTreeSet<_> = staying.map(|(_, node)| &node.machine).collect();
-    machines.len() == REPLICAS
+    machines.len() == view.replica_count()
         && view.nodes.get(&keeper).is_some_and(|node| machines.contains(&node.machine))
         && view.placement.values().any(|it| it.is_held_by(keeper))
 }

@@ -10,7 +10,7 @@ use twinrun_proto::view::{Change, View};
 use twinrun_proto::{Moment, NodeId, ShardId};
 
 use super::survey::{Census, Survey, Weights};
-use super::{Attendance, leaders, replicas};
+use super::{Attendance, leaders, replicas, sizes};
 
 /// A keeper that has not reported for this long is not counted on.
 const FRESH: Duration = Duration::from_millis(2500);
@@ -114,7 +114,9 @@ impl Balancer {
             failed: holders.clone().filter(has_failed).collect(),
             dead: holders.filter(is_dead).collect(),
         };
-        let mut changes = replicas::plan(&mut survey, &self.weights(view, REPLICA_HISTORY));
+        let weights = self.weights(view, REPLICA_HISTORY);
+        let mut changes = sizes::plan(&mut survey, &weights);
+        changes.extend(replicas::plan(&mut survey, &weights));
         let handovers = leaders::plan(&survey, &self.weights(view, LEADER_HISTORY));
         self.uneven_turns = if handovers.is_empty() { 0 } else { self.uneven_turns + 1 };
         if self.uneven_turns >= UNEVEN_TURNS {
@@ -249,6 +251,30 @@ mod tests {
                 }
             }
             moves
+        }
+
+        /// Gives the directory these keepers.
+        fn resize(&mut self, keepers: &[usize]) {
+            let shard = ShardId::DIRECTORY;
+            let at = ShardEpoch { shard, epoch: self.view.placement[&shard].epoch };
+            let change = Change::Resize {
+                at,
+                replicas: keepers.iter().map(|it| keeper(*it).id()).collect(),
+            };
+            twinrun_shard::directory::apply(&mut self.view, &change, Timestamp::default()).unwrap();
+        }
+
+        /// For each shard, how many replicas its zones have, from the fewest.
+        fn deals(&self) -> std::collections::BTreeSet<Vec<usize>> {
+            let deal = |placement: &twinrun_proto::view::Placement| {
+                let mut zones: Vec<_> =
+                    placement.replicas.iter().map(|it| &self.view.nodes[it].zone).collect();
+                zones.sort();
+                let mut counts: Vec<_> = zones.chunk_by(|a, b| a == b).map(<[_]>::len).collect();
+                counts.sort_unstable();
+                counts
+            };
+            self.view.placement.values().map(deal).collect()
         }
 
         fn leaders_of(&self, node: NodeId) -> usize {
@@ -390,5 +416,39 @@ mod tests {
         rig.view.draining.insert(rig.dead[0]);
         rig.run(20, 0);
         assert!(rig.view.placement.values().all(|it| !it.is_held_by(rig.dead[0])));
+    }
+
+    #[test]
+    fn shards_grow_although_every_disk_is_crowded() {
+        let mut rig = Rig::new(5, 5, 5);
+        rig.disks = (0..5).map(|it| (keeper(it).id(), 4)).collect();
+        rig.run(1, 0);
+        let directory = rig.view.placement[&ShardId::DIRECTORY].replicas;
+        let mut keepers = Vec::from_iter(0..5);
+        keepers.sort_by_key(|it| !directory.contains(&keeper(*it).id()));
+        rig.resize(&keepers);
+        rig.run(30, 0);
+        assert_eq!(rig.deals(), [vec![5]].into());
+    }
+
+    #[test]
+    fn shards_follow_the_directory_to_five_and_back_and_no_zone_has_more_than_they_can_lose() {
+        let mut rig = Rig::new(3, 9, 12);
+        for number in 0..9 {
+            rig.view.nodes.get_mut(&keeper(number).id()).unwrap().zone =
+                Some(["a", "b", "c"][number % 3].into());
+        }
+        rig.run(1, 0);
+        // Three of these share a zone, which the balancer must mend.
+        rig.resize(&[0, 1, 2, 3, 6]);
+        rig.run(120, 0);
+        assert_eq!(rig.deals(), [vec![1, 2, 2]].into());
+        assert_eq!(rig.run(60, 0), 0, "the placement never comes to rest");
+
+        let directory = rig.view.placement[&ShardId::DIRECTORY].replicas;
+        let kept: Vec<_> = (0..9).filter(|it| directory[..3].contains(&keeper(*it).id())).collect();
+        rig.resize(&kept);
+        rig.run(120, 0);
+        assert_eq!(rig.deals(), [vec![1, 1, 1]].into());
     }
 }

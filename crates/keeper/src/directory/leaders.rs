@@ -64,6 +64,6 @@ fn handovers(survey: &Survey, keeper: NodeId) -> impl Iterator<Item = (ShardId, 
             && !placement.is_moving()
             && !survey.is_splitting(**shard)
     });
-    led.flat_map(|(shard, placement)| placement.replicas.map(|to| (*shard, to)))
+    led.flat_map(|(shard, placement)| placement.replicas.into_iter().map(|to| (*shard, to)))
         .filter(|(shard, to)| survey.is_available(*to) && survey.votes(*to, *shard))
 }

@@ -4,6 +4,7 @@ mod attendance;
 mod balancer;
 mod leaders;
 mod replicas;
+mod sizes;
 mod survey;
 
 pub use self::survey::Census;

@@ -1,16 +1,12 @@
 //! Which replicas to move. In order of urgency: a shard whose keeper is dead or draining gets
 //! another, replicas spread over zones, they leave disks that are filling up, and load evens out.
 
-use std::collections::BTreeSet;
-
 use twinrun_proto::view::{Change, Placement};
 use twinrun_proto::{NodeId, ShardId};
 
 use super::leaders;
 use super::survey::{Loads, Survey, WORTHWHILE, Weights};
 
-/// How many shards may be moving in the whole cluster. Each keeper takes in one at a time.
-const MOVING: usize = 4;
 /// No replica moves between two keepers whose loads are both within this share of the mean.
 const TOLERANCE: f64 = 0.25;
 
@@ -93,17 +89,7 @@ impl<'a> Planner<'a> {
 
     fn best(&self) -> Option<Move> {
         let survey = self.survey;
-        // A shard copies nothing if it has no leader, or if its newcomers vote already, as they do in
-        // place of a dead keeper. It must not hold up the others, or the replacement of that keeper.
-        let moving = survey.placements.iter().filter(|(shard, placement)| {
-            placement.joining.iter().any(|it| !survey.votes(*it, **shard))
-                && survey.has_leader(**shard)
-        });
-        if moving.clone().count() >= MOVING {
-            return None;
-        }
-        let busy: BTreeSet<_> = moving.flat_map(|(_, placement)| &placement.joining).collect();
-        let targets: Vec<_> = survey.available().filter(|it| !busy.contains(it)).collect();
+        let targets = survey.targets()?;
         let mean = self.loads.total() / survey.available().count() as f64;
         let excess = |keeper| self.loads.on(keeper) / mean - 1.0;
 
@@ -159,7 +145,7 @@ impl<'a> Planner<'a> {
         placements.filter(|(shard, it)| view.placement[shard] == **it && !view.is_forking(*shard))
     }
 
-    /// A replica that still votes leaves only while the shard is at rest and the other two vote.
+    /// A replica that still votes leaves only while the shard is at rest and the others vote.
     fn may_leave(&self, shard: ShardId, keeper: NodeId) -> bool {
         let (survey, placement) = (self.survey, &self.survey.placements[&shard]);
         let mut others = placement.replicas.into_iter().filter(|other| *other != keeper);
@@ -172,10 +158,8 @@ impl<'a> Planner<'a> {
         let Self { survey, loads, weights, .. } = self;
         let (replicas, weight) = (survey.placements[&shard].replicas, weights[&shard]);
         let zones = |holder| {
-            let nodes =
-                replicas.map(|it| survey.view.nodes.get(if it == from { &holder } else { &it }));
-            let zones = nodes.into_iter().filter_map(|node| node?.zone.as_ref());
-            zones.collect::<BTreeSet<_>>().len() as isize
+            let moved = replicas.into_iter().map(|it| if it == from { holder } else { it });
+            survey.view.spread(moved, replicas.len()) as isize
         };
         let has_failed = survey.placements[&shard].joining.contains(&from)
             && survey.failed.contains(&from)

@@ -25,6 +25,9 @@ pub struct Census {
 /// A move must narrow the gap by this share of what it moves, or loads that vary would never settle.
 pub const WORTHWHILE: f64 = 0.3;
 
+/// How many shards may be moving in the whole cluster. Each keeper takes in one at a time.
+const MOVING: usize = 4;
+
 /// Replicas leave a disk that is fuller than this. The rest is for merges, and for growth until they have.
 const CROWDED: f64 = 0.8;
 
@@ -70,6 +73,18 @@ impl Survey<'_> {
     /// The keepers that may be given more.
     pub fn available(&self) -> impl Iterator<Item = NodeId> {
         self.censuses.keys().copied().filter(|keeper| self.is_available(*keeper))
+    }
+
+    /// Those of them that are taking in no shard, or `None` if no further shard may begin to move.
+    pub fn targets(&self) -> Option<Vec<NodeId>> {
+        // A shard copies nothing if it has no leader, or if its newcomers vote already, as they do in
+        // place of a dead keeper. It must not hold up the others, or the replacement of that keeper.
+        let moving = self.placements.iter().filter(|(shard, placement)| {
+            placement.joining.iter().any(|it| !self.votes(*it, **shard)) && self.has_leader(**shard)
+        });
+        let busy: BTreeSet<_> = moving.clone().flat_map(|(_, it)| &it.joining).collect();
+        (moving.count() < MOVING)
+            .then(|| self.available().filter(|it| !busy.contains(it)).collect())
     }
 
     pub fn is_available(&self, keeper: NodeId) -> bool {

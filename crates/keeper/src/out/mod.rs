@@ -198,7 +198,7 @@ impl Out {
 
     /// `silences` counts the times that this message has gone unanswered. Every other time it goes
     /// to the followers, which know of a newer leader if there is one. A lane that has just
-    /// started knows of no leader, and asks all three, as any one of them may be down.
+    /// started knows of no leader, and asks them all, as any one of them may be down.
     pub fn send_to_leader(&mut self, shard: ShardId, silences: u32, message: Peer) {
         let known = self.leaders.of(shard).map(|known| known.leader);
         if let Some(leader) = known.filter(|_| silences.is_multiple_of(2)) {

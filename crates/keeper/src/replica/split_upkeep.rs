@@ -81,7 +81,7 @@ impl SplitUpkeep {
         out: &mut Out,
     ) -> Result<(), Damaged> {
         // Until the directory shows the split as finished, the child may not have taken over. Until
-        // the child has had three voters, the parent's rows are what a recovery would fall back on.
+        // the child has had all its voters, the parent's rows are what a recovery would fall back on.
         let View { slots, placement, .. } = &*env.view;
         let has_started = |shard| placement.get(&shard).is_some_and(|it| it.has_started);
         let finished = slots.range_of(shard).filter(|it| slots.family(it.root).all(has_started));

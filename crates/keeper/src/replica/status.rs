@@ -79,7 +79,8 @@ impl Replica {
         let is_awaited = self.leader.is_some() && (placement.is_moving() || !placement.has_started);
         let membership = self.replicator.settled_membership().filter(|_| is_awaited)?;
         let wanted = membership.voters().filter(|voter| placement.replicas.contains(&voter.node));
-        (wanted.count() == placement.replicas.len() && membership.epoch == placement.epoch)
+        let counts = [wanted.count(), membership.quorum().seats()];
+        (counts == [placement.replicas.len(); 2] && membership.epoch == placement.epoch)
             .then_some(ShardEpoch { shard: self.shard, epoch: placement.epoch })
     }
 
@@ -130,6 +131,7 @@ impl Replica {
             open: self.leader.as_ref().map_or(0, |leader| leader.unanswered() as u64),
             voters: members.into_iter().flat_map(|it| it.voters()).map(|it| it.node).collect(),
             quorum: members.map_or(Quorum::of(0), Membership::quorum),
+            failing: self.replicator.unable_voters().collect(),
             restorable: self.restorable(now),
             needs_restore: self.upkeep.archived.needs_restore,
             is_base_late: self.upkeep.archived.is_base_late,

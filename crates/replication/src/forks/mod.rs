@@ -201,7 +201,7 @@ impl Forks {
     }
 
     /// The index from which the log should be dropped, as it ends in elections that came to nothing, and
-    /// every other elector has gone on to a later term without them.
+    /// a cold quorum has gone on to a later term without them.
     pub fn abandoned_from(&self, consensus: &Consensus) -> Option<u64> {
         self.witnesses.abandoned_from(consensus.me().node, (&self.ours, consensus.log()))
     }
@@ -319,7 +319,7 @@ fn withhold_term(consensus: &Consensus, message: &mut Message) -> bool {
     true
 }
 
-/// Whether the last membership that had voters lists another disk for this replica's node. A unanimous
+/// Whether the last membership that had voters lists another disk for this replica's node. A cold
 /// election lists a new disk at once, long before that disk has copied the shard.
 fn replaces_an_elector(log: &Log, replica: ReplicaId) -> bool {
     log.last_membership_with_voters().is_some_and(|members| {

@@ -109,8 +109,9 @@ impl Witnesses {
         }
         let first = self.unwitnessed(ours, log).first()?.begins.index;
         let has_moved_on = |node| self.moved_on.get(&node).is_some_and(|it| *it > log.last().term);
-        let mut electors = log.membership()?.electors();
-        let is_abandoned = electors.all(|it| it.node == me || has_moved_on(it.node));
+        let members = log.membership()?;
+        let gone_on = members.electors().filter(|it| it.node == me || has_moved_on(it.node));
+        let is_abandoned = gone_on.count() >= members.quorum().cold();
         (is_abandoned && first > log.committed().index).then_some(first)
     }
 
@@ -142,14 +143,14 @@ impl Witnesses {
     }
 
     /// The elections that may be a rehearsal's. That starts new processes, so it does not begin with an
-    /// election among the listed ones, such as one by three of four, in which a standby need not vote.
+    /// election among the listed ones, as when a cold election is held again.
     fn unwitnessed<'a>(&self, ours: &'a Lineage, log: &Log) -> &'a [Generation] {
         let is_among_listed = |it: &&Generation| {
             let index = it.begins.index;
             let [before, after] = [index - 1, index].map(|it| log.membership_at(it));
             index > log.base().index
                 && before.zip(after).is_some_and(|(before, after)| {
-                    after.electors().all(|elector| before.is_elector(elector))
+                    after.named().all(|elector| before.is_elector(elector))
                 })
         };
         let unshown = ours.elections_after(self.shown_through);

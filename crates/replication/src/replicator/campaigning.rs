@@ -3,7 +3,7 @@
 use rand::Rng;
 use twinrun_proto::admin::RecoveryOrder;
 use twinrun_proto::disk::LogId;
-use twinrun_proto::{Moment, NodeId};
+use twinrun_proto::{Incarnation, Moment, NodeId};
 
 use super::election_timer::ElectionTimer;
 use super::{Host, Replicator};
@@ -52,6 +52,10 @@ impl Replicator {
         // The operator has judged the cluster as it was, and a keeper that was gone may be back.
         if self.elections.order.take_if(|(_, until)| now > *until).is_some() {
             tracing::warn!(shard = %self.log().shard(), "a forced recovery could not act, and lapses");
+        }
+        // The entry that it pledged itself to may since have been dropped, and a new process is not bound.
+        if self.consensus.is_behind_pledge() {
+            self.consensus.reincarnate(Incarnation(self.rng.random()), None);
         }
         // Empty disks that found the shard again would deny all that it has committed.
         let was_founded = self.elections.was_founded || self.placement.has_started;

@@ -13,13 +13,13 @@ use super::handover::Incumbent;
 use super::reconcile::Survey;
 use super::tally::Tally;
 use super::{Host, Machines};
-use crate::consensus::{Change, Consensus};
+use crate::consensus::{Change, Consensus, Peers};
 use crate::log::Reader;
 use crate::membership::ReplicaId;
 use crate::message::{Body, Fitness, Piggyback};
 use crate::timing::{
-    BUSY_BEAT, BUSY_PATIENCE, HANDOVER_TIMEOUT, PULSE_AFTER, QUIET_AFTER, QUIET_BEAT,
-    SUCCESSOR_SILENCE,
+    BUSY_BEAT, BUSY_PATIENCE, CHANGE_PATIENCE, HANDOVER_TIMEOUT, PULSE_AFTER, QUIET_AFTER,
+    QUIET_BEAT, SUCCESSOR_SILENCE,
 };
 use crate::{Log, Membership, entry};
 
@@ -42,6 +42,8 @@ pub struct Leading {
     next_beat: Moment,
     /// When the membership and the choice of leader are next reviewed.
     review_at: Moment,
+    /// When it may next ask for pledges.
+    pledges_at: Moment,
     /// The end of the log at the last [`Leading::send`]. A follower that got that far is not paced.
     offered: u64,
     /// The index of the last agreement that it has logged.
@@ -51,6 +53,7 @@ pub struct Leading {
     pub must_go: bool,
     /// As of the last review.
     misses_elector: bool,
+    pub unable_voters: Peers,
     handover: Option<(NodeId, Moment)>,
 }
 
@@ -66,11 +69,13 @@ impl Leading {
             busy_at: now,
             next_beat: now + BUSY_BEAT,
             review_at: now,
+            pledges_at: now,
             offered: first - 1,
             logged_agreement: 0,
             repeat_after: None,
             must_go: false,
             misses_elector: false,
+            unable_voters: Peers::new(),
             handover: None,
         }
     }
@@ -129,7 +134,7 @@ impl Leading {
         else {
             return false;
         };
-        let listed = members.electors().find(|elector| elector.node == from.node);
+        let listed = members.named().find(|elector| elector.node == from.node);
         if listed == Some(from) || progress.replica.or(listed).is_none_or(|known| known == from) {
             return true;
         }
@@ -184,8 +189,8 @@ impl Leading {
             return if has_failed { Err(Exit::StepDown) } else { Ok(()) };
         }
         let Some(current) = consensus.log().membership() else { return Err(Exit::StepDown) };
-        // While there are standbys, each acknowledgement may allow the next step.
-        let is_changing = current.electors().count() > current.voters().count();
+        // In the middle of a change, each acknowledgement may allow the next step.
+        let is_changing = !current.can_commit() || now - self.changed_at < CHANGE_PATIENCE;
         let is_urgent = is_changing || self.must_go || host.health.fitness == Fitness::Caught;
         if !is_urgent && now < self.review_at {
             return Ok(());
@@ -204,12 +209,11 @@ impl Leading {
             age: now - self.changed_at,
         };
         self.misses_elector = survey.misses_elector();
-        if survey.regrets_demotion() && consensus.reconfigure(&Change::Undo) {
-            tracing::info!(%shard, "{}", Change::Undo.headline());
-            self.changed_at = now;
-            return Ok(());
+        self.unable_voters = survey.unable_voters().collect();
+        if now >= self.pledges_at && consensus.ask_for_pledges() {
+            self.pledges_at = now + BUSY_BEAT;
         }
-        if survey.has_lost_quorum(consensus.incumbents()) {
+        if !consensus.would_be_secured_by(&survey.present()) {
             tracing::info!(%shard, "a leader has lost its quorum");
             return Err(Exit::Campaign);
         }
@@ -229,8 +233,8 @@ impl Leading {
             tracing::info!(%shard, ?change, "{}", change.headline());
             self.changed_at = now;
             self.note_busy(now);
-        } else if (consensus.could_undo() || survey.awaits_demotion()) && !self.must_go {
-            // A successor would start to count the silence again, and could not undo a demotion.
+        } else if survey.awaits_demotion() && !self.must_go {
+            // A successor would start to count the silence again.
         } else if let Some(successor) = incumbent.successor(&replica_states[1..]) {
             tracing::info!(%shard, ?successor, "a leader hands over");
             self.handover = Some((successor, now));

@@ -138,6 +138,11 @@ impl Replicator {
         joining.filter(|node| self.leading.as_ref().is_some_and(|it| it.cannot_reach(*node)))
     }
 
+    /// As the leader: the voters that could not help to a proof when it last looked.
+    pub fn unable_voters(&self) -> impl Iterator<Item = NodeId> {
+        self.leading.iter().flat_map(|leading| leading.unable_voters.iter().copied())
+    }
+
     /// As the leader: the [run](Host::run) that each follower has last named.
     pub fn followers_runs(&self) -> impl Iterator<Item = Seal> {
         self.leading.iter().flat_map(Leading::followers_runs)

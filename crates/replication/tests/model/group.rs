@@ -16,7 +16,7 @@ use twinrun_proto::{Incarnation, Moment, NodeId, Quorum, Seal, ShardId};
 use twinrun_replication::consensus::{Change, Consensus, Output, TERMS_PER_RECOVERY};
 use twinrun_replication::entry::Header;
 use twinrun_replication::forks::{Forks, Ruling};
-use twinrun_replication::membership::{DiskId, ReplicaId};
+use twinrun_replication::membership::{DiskId, ReplicaId, Role};
 use twinrun_replication::message::{Body, Descent, Message};
 use twinrun_replication::{Checkpoint, Lineage, Log, Membership, entry};
 
@@ -119,7 +119,7 @@ impl Process {
         self.forks.as_ref()?.abandoned_from(&self.consensus)
     }
 
-    fn take_messages(&mut self) -> Vec<(NodeId, Message)> {
+    pub fn take_messages(&mut self) -> Vec<(NodeId, Message)> {
         let sent = |output| if let Output::Send(to, it) = output { Some((to, it)) } else { None };
         std::iter::from_fn(|| self.consensus.poll_output()).filter_map(sent).collect()
     }
@@ -149,7 +149,7 @@ pub struct Group {
     starts: u64,
     /// Each entry outside `proven` on which a verdict could have been given, and by whom.
     verdicts: BTreeSet<(Seal, NodeId)>,
-    /// The longest log whose last entry has had the verdicts of two nodes, and that entry's ID.
+    /// The longest log whose last entry has had enough verdicts, and that entry's ID.
     proven: (Vec<Seal>, LogId),
     pub has_contradiction: bool,
     checks_lineages: bool,
@@ -160,10 +160,10 @@ pub struct Group {
 }
 
 impl Group {
-    /// Three nodes, each with a log of so many entries that a migration has taken over. They are committed.
-    pub fn unfounded(inherited: [u64; 3], checks_lineages: bool) -> Self {
+    /// So many nodes, each with a log of so many entries that a migration has taken over. They are committed.
+    pub fn unfounded<const N: usize>(inherited: [u64; N], checks_lineages: bool) -> Self {
         let (processes, starts, verdicts, proven, has_contradiction) = Default::default();
-        let placement = Placement::new([0, 1, 2].map(NodeId));
+        let placement = Placement::new((0..N as u32).map(NodeId));
         let mut group = Self {
             processes,
             placement,
@@ -200,10 +200,51 @@ impl Group {
         assert!(group.elect(0, &[1, 2]));
         group.settle(&[1, 2]);
         let all = group.processes.iter().map(|it| it.consensus.me()).collect();
-        assert!(group.change(0, &Change::Promote(all)));
+        assert!(group.change(0, &Change::Fill(all)));
         group.settle(&[1, 2]);
         group.place(|it| (it.leaving, it.has_started) = ((3..nodes).map(NodeId).collect(), true));
         group
+    }
+
+    /// The first five nodes are voters, and any others are learners.
+    pub fn of_five(nodes: u32, checks_lineages: bool) -> Self {
+        let mut group = Self::founded(nodes, checks_lineages);
+        let followers: Vec<_> = (1..nodes as usize).collect();
+        for at in [3, 4] {
+            group.settle(&followers);
+            assert!(group.change(0, &Change::Add(group.me(at))));
+        }
+        group.settle(&followers);
+        group.place(|it| {
+            (it.replicas, it.leaving) =
+                ((0..5).map(NodeId).collect(), (5..nodes).map(NodeId).collect());
+        });
+        group
+    }
+
+    pub fn me(&self, at: usize) -> ReplicaId {
+        self.processes[at].consensus.me()
+    }
+
+    pub fn term_of(&self, at: usize) -> u64 {
+        self.processes[at].consensus.term()
+    }
+
+    pub fn restart(&mut self, at: usize) {
+        self.start_like(at, at, self.processes[at].disk.clone());
+    }
+
+    /// The first process leads, and takes the third node's seat away. Only these followers hear of it.
+    pub fn go_down_to_two(&mut self, followers: &[usize]) {
+        for change in [Change::Vacate(self.me(2)), Change::Remove(self.me(2).node)] {
+            assert!(self.change(0, &change));
+            self.settle(followers);
+        }
+    }
+
+    /// The first process leads, and begins a move.
+    pub fn share(&mut self, leaver: usize, newcomer: usize) -> bool {
+        self.change(0, &Change::Share { leaver: self.me(leaver), newcomer: self.me(newcomer) })
     }
 
     pub fn nodes(&self) -> usize {
@@ -319,16 +360,21 @@ impl Group {
             copy.grant_charter(nodes.clone().map(|it| copy.processes[it].consensus.me()).collect());
         }
         nodes.clone().for_each(|at| _ = copy.begin(at));
-        copy.elect(winner, &nodes.filter(|it| *it != winner).collect::<Vec<_>>());
+        let others: Vec<_> = nodes.filter(|it| *it != winner).collect();
+        // The last of five has the entry too, although the election did not wait for its vote.
+        copy.elect(winner, &others);
         copy.processes[winner].consensus.is_leader().then_some(())?;
-        copy.settle_with(winner, partners);
+        copy.settle_with(winner, if partners.is_empty() { &[] } else { &others });
         if !partners.is_empty() {
-            let voters =
-                partners.iter().chain([&winner]).map(|it| copy.processes[*it].consensus.me());
-            (is_own_charter || copy.change(winner, &Change::Promote(voters.collect())))
+            let voters = partners.iter().chain([&winner]).map(|it| copy.me(*it));
+            (is_own_charter || copy.change(winner, &Change::Fill(voters.collect())))
                 .then_some(())?;
+            let members = copy.processes[winner].consensus.log().membership()?.clone();
+            for standby in members.with_role(Role::Standby) {
+                copy.settle_with(winner, partners);
+                copy.change(winner, &Change::Remove(standby.node));
+            }
             copy.settle_with(winner, partners);
-            copy.change(winner, &Change::Nominate(None));
             copy.processes[winner].consensus.propose(None, 0, |data| data.extend(REHEARSED));
             copy.settle_with(winner, partners);
         }
@@ -347,12 +393,8 @@ impl Group {
     /// nothing new.
     pub fn elect(&mut self, candidate: usize, voters: &[usize]) -> bool {
         for _ in 0..3 {
-            let process = &mut self.processes[candidate];
-            let (term, last) = (process.consensus.term(), process.consensus.log().last());
-            let go = Message { term, body: Body::TimeoutNow(last), entries: Vec::new() };
-            process.consensus.handle(process.node(), go);
-            process.sync();
-            let requests = process.take_messages();
+            let term = self.processes[candidate].consensus.term();
+            let requests = self.stand(candidate, voters);
             for voter in voters {
                 self.exchange(candidate, *voter, &requests);
                 if self.processes[candidate].consensus.is_leader() {
@@ -368,6 +410,27 @@ impl Group {
             }
         }
         false
+    }
+
+    /// Returns the requests for votes. A hand-over skips the pre-vote, which can only refuse, but the
+    /// votes of processes that the membership does not name count only after one.
+    pub fn stand(&mut self, candidate: usize, voters: &[usize]) -> Vec<(NodeId, Message)> {
+        let members = self.processes[candidate].consensus.log().membership();
+        let are_named =
+            voters.iter().all(|at| members.is_some_and(|it| it.is_elector(self.me(*at))));
+        let process = &mut self.processes[candidate];
+        let requests = if are_named {
+            let (term, last) = (process.consensus.term(), process.consensus.log().last());
+            let go = Message { term, body: Body::TimeoutNow(last), entries: Vec::new() };
+            process.consensus.handle(process.node(), go);
+            process.take_messages()
+        } else {
+            process.consensus.campaign(None);
+            let pre_votes = process.take_messages();
+            voters.iter().flat_map(|voter| self.exchange(candidate, *voter, &pre_votes)).collect()
+        };
+        self.processes[candidate].sync();
+        requests
     }
 
     /// Gives the candidate an operator's order that needs only this voter. Returns whether it won by that.
@@ -402,21 +465,35 @@ impl Group {
         before != outcome(self)
     }
 
+    /// The follower gets a heartbeat, and the leader's request for a pledge if that makes one.
+    pub fn ask_for_pledge(&mut self, leader: usize, follower: usize) -> bool {
+        let node = self.processes[follower].node();
+        let Process { consensus, disk, .. } = &mut self.processes[leader];
+        consensus.replicate(node, 0, &|range, _| Ok(disk.read(range))).expect("nothing is damaged");
+        consensus.ask_for_pledges();
+        let messages = self.processes[leader].take_messages();
+        self.exchange(leader, follower, &messages);
+        messages.iter().any(|(to, it)| *to == node && matches!(it.body, Body::AskPledge(_)))
+    }
+
     pub fn change(&mut self, leader: usize, change: &Change) -> bool {
         self.processes[leader].consensus.reconfigure(change)
     }
 
-    /// Takes every verdict that could be given now for given, and checks what two of them prove.
+    /// Takes every verdict that could be given now for given, and checks what a quorum of them proves.
     pub fn count_verdicts(&mut self) {
         for process in &self.processes {
             let ids = process.disk.entries.iter().map(entry::id);
-            for id in ids.filter(|id| process.consensus.may_vouch(*id).is_some()) {
+            let needed = |id| Some((id, process.consensus.may_vouch(id)?.quorum().verdicts()));
+            for (id, needed) in ids.filter_map(needed) {
                 let (log, (proven, _)) = (process.prefix(id.index), &self.proven);
                 let (name, node) = (log[log.len() - 1], process.node());
                 if proven.starts_with(&log) {
                     continue;
                 }
-                if self.verdicts.iter().any(|(other, by)| *other == name && *by != node) {
+                let others =
+                    self.verdicts.iter().filter(|(other, by)| *other == name && *by != node);
+                if others.count() + 1 >= needed {
                     self.has_contradiction |= !log.starts_with(proven);
                     self.verdicts.retain(|(other, _)| !log.contains(other));
                     self.proven = (log, id);
@@ -425,6 +502,12 @@ impl Group {
                 }
             }
         }
+    }
+
+    pub fn assert_safe(&self) {
+        assert!(!self.has_contradiction, "\nbroken: no two proofs contradict");
+        assert!(self.leaders_hold_what_is_proven(), "\nbroken: later leaders hold what is proven");
+        assert!(!self.has_two_leaders_in_a_term(), "\nbroken: a term has one leader");
     }
 
     /// Whether every leader of a later term than the last proven entry's holds that entry.
@@ -471,7 +554,7 @@ impl Group {
 
     /// Hands `to` those of the messages that are for its node, and `from` the answers. Returns what
     /// `from` would send next.
-    fn exchange(
+    pub fn exchange(
         &mut self,
         from: usize,
         to: usize,

@@ -101,7 +101,7 @@ impl Model for Recoveries {
             }
             Step::Promote(leader) => {
                 let members = group.processes[leader].consensus.log().membership()?;
-                group.change(leader, &Change::Promote(members.with_role(Role::Standby).collect()));
+                group.change(leader, &Change::Fill(members.with_role(Role::Standby).collect()));
             }
             Step::Elect { candidate, voter } => {
                 spend(&mut next.elections)?;
@@ -142,11 +142,7 @@ impl Model for Recoveries {
 #[test]
 fn two_keepers_that_were_given_up_elect_nobody_after_a_restart() {
     let mut group = Group::founded(3, true);
-    let voter = group.processes[2].consensus.me();
-    for change in [Change::Demote { voter, successor: None }, Change::Nominate(None)] {
-        assert!(group.change(0, &change));
-        group.settle(&[1]);
-    }
+    group.go_down_to_two(&[1]);
     let originals = [0, 1].map(|at| group.processes[at].disk.clone());
     group.start_like(0, 0, Disk::default());
     let source = group.processes[2].consensus.log().last();

@@ -14,6 +14,7 @@ fn config() -> Config {
     let founders = ["keeper-0", "keeper-1", "keeper-2"].map(founder).into();
     Config {
         copies: 3,
+        replicas: 3,
         shards: Some(1),
         founders,
         seeds: vec![],

@@ -48,7 +48,7 @@ mod tests {
             let (name, address) = (format!("keeper-{n}").into(), format!("127.0.0.1:{n}"));
             Founder { name, address, zone: None }
         };
-        folder.create(3, None, (1..=3).map(founder).collect()).unwrap();
+        folder.create(3, 3, None, (1..=3).map(founder).collect()).unwrap();
         let start = |name: &str, seeds| {
             folder.issue(Role::Keeper, name, &[], 1).unwrap();
             let args = NodeArgs {

@@ -96,6 +96,7 @@ fn apply_own_part(view: &mut View, change: &Change, at: Timestamp) -> Result<(),
             splits::end_cancellation(view, cancellation, *was_too_late)
         }
         Change::Move { at, from, to } => placement::begin_move(view, *at, *from, *to),
+        Change::Resize { at, replicas } => placement::resize(view, *at, *replicas),
         Change::Settle(at) => placement::settle(view, *at),
         Change::Prefer { at, keeper } => placement::prefer(view, *at, *keeper),
     }

@@ -6,7 +6,7 @@ use twinrun_proto::order::{Order, Policies, Revision, Revisions, Setting, Subjec
 use twinrun_proto::proof::Statement;
 use twinrun_proto::version::Version;
 use twinrun_proto::view::{Change, OTHER_SERVICES, View};
-use twinrun_proto::{Name, Seal, Sealed};
+use twinrun_proto::{Name, Seal, Sealed, ShardId};
 
 use super::{apply, builds, hold, quarantine};
 
@@ -147,6 +147,8 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
         Split { .. } | CancelSplit(_) => vec![Subject::Splits],
         // The version only rises, so this undoes nothing.
         FinishUpgrade(_) => Vec::new(),
+        // It names the epoch on which it was decided, so it overtakes nothing.
+        Resize { at, .. } if at.shard == ShardId::DIRECTORY => Vec::new(),
         // Its subjects are those of any hold.
         NoteLoss => Vec::new(),
         Join(_)
@@ -155,6 +157,7 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
         | FinishSplit(_)
         | DropSplit(_)
         | Move { .. }
+        | Resize { .. }
         | Settle(_)
         | Prefer { .. }
         | EndCancellation { .. }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use twinrun_proto::NodeId;
 use twinrun_proto::version::Version;
-use twinrun_proto::view::{Placement, REPLICAS, Role, ShardEpoch, View};
+use twinrun_proto::view::{Placement, Replicas, Role, ShardEpoch, View};
 
 pub fn begin_move(view: &mut View, at: ShardEpoch, from: NodeId, to: NodeId) -> Result<(), String> {
     let is_repeat =
@@ -22,6 +22,35 @@ pub fn begin_move(view: &mut View, at: ShardEpoch, from: NodeId, to: NodeId) -> 
         // Such a view is stored without it, and must be the same once it is read back.
         view.placement.entry(at.shard).and_modify(|placement| placement.joined.clear());
     }
+    Ok(())
+}
+
+pub fn resize(view: &mut View, at: ShardEpoch, replicas: Replicas) -> Result<(), String> {
+    let is_repeat =
+        |it: &Placement| it.epoch.checked_sub(1) == Some(at.epoch) && it.replicas == replicas;
+    if view.placement.get(&at.shard).is_some_and(is_repeat) {
+        return Ok(());
+    }
+    let (shard, placement) = (at.shard, current(view, at)?.clone());
+    // A child must have its parent's keepers until it has started.
+    let is_splitting = view.split().is_some_and(|it| [it.parent, it.child].contains(&shard));
+    if placement.is_moving() || !placement.has_started || is_splitting {
+        return Err(format!("shard {shard} can change its size only while it is at rest"));
+    }
+    let mut lists = [placement.replicas, replicas];
+    lists.sort_by_key(|list| list.len());
+    let [fewer, more] = lists;
+    if lists.map(|it| it.len()) != Replicas::SIZES || !fewer.iter().all(|it| more.contains(it)) {
+        return Err(format!("shard {shard} can only gain two replicas, or lose two of five"));
+    }
+    let keepers =
+        replicas.iter().filter_map(|it| view.nodes.get(it)).filter(|it| it.role == Role::Keeper);
+    if keepers.map(|it| &it.machine).collect::<BTreeSet<_>>().len() < replicas.len() {
+        return Err(format!(
+            "each replica of shard {shard} needs a keeper on a machine of its own"
+        ));
+    }
+    current(view, at)?.resize(replicas);
     Ok(())
 }
 
@@ -53,7 +82,7 @@ pub fn drain(view: &mut View, name: &str, is_draining: bool) -> Result<(), Strin
         .with_role(Role::Keeper)
         .filter(|(other, _)| *other != id && !view.draining.contains(other));
     let machines: BTreeSet<_> = staying.map(|(_, node)| &node.machine).collect();
-    if machines.len() < REPLICAS {
+    if machines.len() < view.replica_count() {
         return Err(format!(
             "without {name}, too few keeper machines would be left: add one first"
         ));

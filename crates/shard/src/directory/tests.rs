@@ -347,6 +347,30 @@ fn a_holder_that_has_stayed_is_not_dismissed_by_late_news_of_the_move() {
     assert_eq!(directory.view.placement[&shard], before);
 }
 
+#[test]
+fn a_shard_at_rest_gains_or_loses_two_keepers_on_machines_of_their_own() {
+    let mut directory = Directory::new(0);
+    ["k3", "k4", "k5"]
+        .into_iter()
+        .for_each(|it| directory.accept(Change::Join(node(it, Role::Keeper, None))));
+    let at = |epoch| ShardEpoch { shard: ShardId(0), epoch };
+    let resize = |epoch, names: &str| Change::Resize {
+        at: at(epoch),
+        replicas: names.split(' ').map(NodeId::of).collect(),
+    };
+    directory.refuse(resize(0, "k0 k1 k2 k3 k4"), "at rest");
+    directory.accept(Change::Settle(at(0)));
+    directory.refuse(resize(0, "k0 k1 k3"), "only gain two");
+    directory.refuse(resize(0, "k0 k1 k3 k4 k5"), "only gain two");
+    directory.refuse(resize(0, "k0 k1 k2 k3 k3"), "of its own");
+    directory.refuse(resize(0, "k0 k1 k2 k3 k9"), "of its own");
+    (0..2).for_each(|_| directory.accept(resize(0, "k0 k1 k2 k3 k4")));
+    directory.refuse(resize(1, "k0 k3 k4"), "at rest");
+    directory.accept(Change::Settle(at(1)));
+    directory.accept(resize(1, "k0 k3 k4"));
+    assert_eq!(directory.view.placement[&ShardId(0)].leaving, ["k1", "k2"].map(NodeId::of));
+}
+
 /// The child may have been founded unknown to the directory, and then cannot elect without it.
 #[test]
 fn a_keeper_that_leaves_the_child_of_a_split_holds_it_until_the_move_is_settled() {

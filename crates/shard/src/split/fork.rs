@@ -4,7 +4,8 @@ use twinrun_proto::Quorum;
 use twinrun_proto::Sealed;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::slots::ForkOrder;
-use twinrun_proto::view::REPLICAS;
+use twinrun_proto::version::Version;
+use twinrun_proto::view::{REPLICAS, Replicas};
 
 use crate::context::{Context, Halt, ensure};
 use crate::entry::Sending;
@@ -40,7 +41,8 @@ pub(super) fn grant_charter(
     let reports: Option<Vec<_>> = reports.into_iter().map(Sealed::open).collect();
     let reports = reports.ok_or(Halt::Void("a damaged report of a child"))?;
     let are_distinct = reports.is_sorted_by(|a, b| a.replica.node < b.replica.node);
-    ensure(are_distinct && reports.len() <= REPLICAS, "too many voters for a child")?;
+    let most = if cx.entry.version >= Version::FIVE_REPLICAS { Replicas::MOST } else { REPLICAS };
+    ensure(are_distinct && reports.len() <= most, "too many voters for a child")?;
     let Some(Splitting { child, phase, .. }) = splitting else { return Ok(()) };
     let Phase::Forking(fork) = *phase else { return Ok(()) };
     ensure(reports.iter().all(|it| it.child == *child), "the report of another child")?;

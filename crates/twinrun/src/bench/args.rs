@@ -125,7 +125,10 @@ pub struct OwnCluster {
     /// How many workers run each handler [default: 3]
     #[arg(long, value_name = "2|3", value_parser = value_parser!(u8).range(2..=3))]
     copies: Option<u8>,
-    /// [default: 3]
+    /// How many keepers hold each shard [default: 3]
+    #[arg(long, value_name = "3|5", value_parser = crate::init::replica_count)]
+    replicas: Option<usize>,
+    /// [default: one for each replica]
     #[arg(long, value_name = "N")]
     keepers: Option<usize>,
     /// [default: 15]
@@ -236,13 +239,14 @@ impl OwnCluster {
         &self,
         adjust: impl FnOnce(&mut twinrun_local::Options),
     ) -> anyhow::Result<Site> {
-        let Self { copies, keepers, workers, shards, port, .. } = *self;
+        let Self { copies, replicas, keepers, workers, shards, port, .. } = *self;
         let dir = self.dir.clone().unwrap_or_default();
         let usual = twinrun_local::Options::new(std::env::current_exe()?, dir);
         let (keepers, workers) =
-            (keepers.unwrap_or(usual.keepers), workers.unwrap_or(usual.workers));
+            (keepers.or(replicas).unwrap_or(usual.keepers), workers.unwrap_or(usual.workers));
         let mut options = twinrun_local::Options {
             copies,
+            replicas,
             keepers,
             workers,
             shards,

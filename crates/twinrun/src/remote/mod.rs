@@ -21,6 +21,7 @@ mod output;
 mod query;
 mod read;
 mod recover;
+mod replicas;
 mod retention;
 mod sends;
 mod service;
@@ -86,6 +87,8 @@ pub enum Command {
     Node(Remote<node::Args>),
     /// List shards, or split one
     Shard(Remote<shard::Args>),
+    /// Show or change how many keepers hold each shard
+    Replicas(Remote<replicas::Args>),
     /// List, activate, try and roll back builds
     Build(Remote<build::Args>),
     /// Show which versions the nodes speak, and finish a rolling upgrade
@@ -138,6 +141,7 @@ pub fn run(command: Command) -> ! {
         Command::Machine(remote) => remote.run(machine::run),
         Command::Node(remote) => remote.run_within_wait(node::run),
         Command::Shard(remote) => remote.run_within_wait(shard::run),
+        Command::Replicas(remote) => remote.run_within_wait(replicas::run),
         Command::Build(remote) => remote.run(build::run),
         Command::Upgrade(remote) => remote.run(upgrade::run),
         Command::Fault(remote) => remote.run(fault::run),

@@ -5,7 +5,8 @@ use std::time::Duration;
 use anyhow::bail;
 use twinrun_client::Client;
 
-use super::output::Output;
+use super::output::{Output, remark};
+use super::status::faults;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,6 +33,9 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
             let risks = admin.risks_of_stopping(&name).await?;
             if !risks.is_empty() {
                 bail!("{name} is not safe to stop: {}", risks.join("; "));
+            }
+            if let Some(spare) = admin.spare_replicas_without(&name).await? {
+                remark(&format!("While it is stopped, its shards can bear {}.", faults(spare)));
             }
             format!("{name} is safe to stop")
         }

@@ -1,5 +1,7 @@
 //! `twinrun status`
 
+use std::collections::BTreeMap;
+
 use twinrun_client::Client;
 use twinrun_client::admin::{Cluster, NodeReport, word};
 use twinrun_proto::view::Role;
@@ -25,6 +27,7 @@ fn describe(cluster: &Cluster) -> String {
     let headings = ["NODE", "STATE", "MACHINE", "LEADS", "BUILD"];
     let counters = cluster.counters.iter().map(|(name, count)| (name.as_str(), count.to_string()));
     let mut parts = vec![table(headings, cluster.nodes.iter().map(row), ""), fields(counters)];
+    parts.extend(Some(describe_spares(cluster)).filter(|lines| !lines.is_empty()));
     parts.extend(super::service::describe_queues(&cluster.effects));
     if !cluster.recovering.is_empty() {
         let waiting = cluster.recovering.iter();
@@ -43,4 +46,25 @@ fn describe(cluster: &Cluster) -> String {
     );
     parts.extend(cluster.warnings.iter().map(|warning| format!("warning: {warning}")));
     parts.join("\n\n")
+}
+
+/// One line for each number of faults, which names its shards unless it has them all.
+fn describe_spares(cluster: &Cluster) -> String {
+    let mut by_spares = BTreeMap::<_, Vec<_>>::new();
+    for shard in cluster.shards.iter().filter(|it| it.leader.is_some()) {
+        by_spares.entry(shard.spare_replicas).or_default().push(shard.shard.to_string());
+    }
+    let line = |(spare, shards): (usize, Vec<String>)| match shards.len() == cluster.shards.len() {
+        true => format!("every shard can bear {}", faults(spare)),
+        false => format!("these shards can bear {}: {}", faults(spare), shards.join(", ")),
+    };
+    Vec::from_iter(by_spares.into_iter().map(line)).join("\n")
+}
+
+pub fn faults(spare_replicas: usize) -> String {
+    match spare_replicas {
+        0 => "no more faults".into(),
+        1 => "1 more fault".into(),
+        count => format!("{count} more faults"),
+    }
 }

@@ -27,6 +27,8 @@ fn mistakes_name_their_cause() {
     for (command, cause) in [
         ("init --dir c", "already holds a cluster"),
         ("init --keeper a --keeper b", "at least 3 keepers"),
+        ("init --keeper a --keeper b --keeper c --replicas 5", "at least 5 keepers"),
+        ("init --replicas 4", "must be 3 or 5"),
         ("init --keeper a --keeper b --keeper a:1", "two keepers are on a"),
         ("init --keeper a --keeper b --keeper c:port", "host:port"),
         ("init worker w", "holds no cluster; give the folder of its twinrun.toml with --dir"),

@@ -4,6 +4,7 @@ mod addresses;
 mod copies;
 mod credentials;
 mod dev;
+mod five_replicas;
 mod histories;
 mod homes;
 mod init;

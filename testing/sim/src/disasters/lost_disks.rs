@@ -38,9 +38,10 @@ impl Cluster {
         self.stir();
 
         info!("fault: a shard loses commits");
+        let empty = self.disk_after_loss(holders.len());
         self.cut_power(holders[0]);
         self.world.network.tampering = None;
-        holders[1..].iter().for_each(|keeper| self.swap_disk(*keeper, Image::default()));
+        holders[1..].iter().for_each(|keeper| self.swap_disk(*keeper, empty.clone()));
         self.note_loss(since, true);
         holders.into_iter().for_each(|keeper| self.restart(keeper));
         Ok(())

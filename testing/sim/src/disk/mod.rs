@@ -194,7 +194,7 @@ impl Image {
     }
 
     /// Whether it has a checkpoint of the shard, or else the whole log. A fork with no charter is neither.
-    pub(crate) fn has_store(&self, shard: ShardId) -> bool {
+    pub fn has_store(&self, shard: ShardId) -> bool {
         let Some(Shard { head, log, .. }) = self.shards.get(&shard) else { return false };
         // A chartered log has only a marker in place of its first entry.
         log.get(&1).is_some_and(|it| entry::is_sealed(shard, it))

@@ -8,6 +8,26 @@ use super::{Nemesis, SECOND};
 use crate::{Cluster, Host, Image, Rehearsal, Trouble};
 
 impl Nemesis<'_> {
+    /// Some stay away until they have lost their seats, and the next trouble meets the three that are left.
+    pub(super) fn fail_together(&mut self, keeper: Host) {
+        let (keepers, zones) = (self.cluster.keepers(), self.cluster.plan.zones);
+        let mut failing = Vec::from_iter(keepers.iter().copied().filter(|it| *it != keeper));
+        match zones > 0 && self.cluster.world.happens(0.5) {
+            true => failing.retain(|it| it.index() % zones == keeper.index() % zones),
+            false => failing = vec![self.pick(&failing)],
+        }
+        tracing::info!("fault: keepers fail together");
+        let absence = self.pick(&[0, 0, 2, 4]) * SECOND;
+        for host in failing.into_iter().chain([keeper]) {
+            let fail = self.pick(&[Cluster::kill, Cluster::cut_power]);
+            fail(self.cluster, host);
+            let at = self.cluster.world.now + absence + self.span();
+            self.undos.push((at, Box::new(move |it| it.restart(host))));
+        }
+        self.cluster.load(8, Duration::ZERO, absence / 2);
+        self.pass(absence / 2);
+    }
+
     pub(super) fn jump_clocks(&mut self) {
         self.cluster.set_timers(2, 12 * SECOND);
         let (hosts, lull) = (self.cluster.shared_machine(), self.span());

@@ -128,6 +128,8 @@ impl Nemesis<'_> {
         match trouble {
             Trouble::KeeperCrash => self.crash(keeper),
             Trouble::KeeperPause => self.pause(keeper),
+            Trouble::TwoKeepers => self.fail_together(keeper),
+            Trouble::Resize => self.resize(),
             Trouble::KeeperDrain => {
                 self.cluster.drain(keeper);
                 let takes = self.span();

@@ -48,6 +48,23 @@ impl Nemesis<'_> {
         }
     }
 
+    /// The directory changes first, and the shards follow at the balancer's next turns.
+    pub(super) fn resize(&mut self) {
+        let size = self.cluster.newest_view().replica_count();
+        self.cluster.order_size(if size == 5 { 3 } else { 5 });
+        let steps = || marks::count_of("a seat is added") + marks::count_of("a seat is removed");
+        let awaited = steps() + self.pick(&[1, 2, 3, 4]);
+        self.cluster.load(10, Duration::ZERO, 3 * SECOND);
+        self.pass_until(3 * SECOND, |_| steps() >= awaited);
+        let lag = self.pick(&[0, 1, 3]) * (self.cluster.plan.latency + self.cluster.plan.sync);
+        self.pass(lag);
+        let trouble = self.pick(&self.cluster.plan.troubles.clone());
+        if trouble != Trouble::Resize {
+            let keeper = self.pick(&self.cluster.keepers());
+            self.strike(trouble, keeper);
+        }
+    }
+
     fn strike_during_move(&mut self, drained: Host) {
         self.cluster.evacuate(drained, true);
         // The balancer looks once a second, and the next strike should meet what it starts.
@@ -56,9 +73,9 @@ impl Nemesis<'_> {
         self.cluster.load(10, Duration::ZERO, 2 * SECOND);
         // The voters change within a few round trips, which a strike at a random time would miss.
         if self.pass_until(2 * SECOND, has_moved) && self.cluster.world.happens(0.5) {
-            let demotions = || marks::count_of("a voter is demoted");
-            let before = demotions();
-            self.pass_until(SECOND, |_| demotions() != before);
+            let sharings = || marks::count_of("a seat is shared");
+            let before = sharings();
+            self.pass_until(SECOND, |_| sharings() != before);
             let lag = self.pick(&[0, 1, 3]) * (self.cluster.plan.latency + self.cluster.plan.sync);
             self.pass(lag);
         }

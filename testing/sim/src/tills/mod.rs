@@ -76,7 +76,7 @@ impl Shop {
 
     fn holders(&self, shard: ShardId) -> [Host; 3] {
         let replicas = self.cluster.newest_view().placement[&shard].replicas;
-        replicas.map(|it| self.cluster.world.network.hosts[&it])
+        [0, 1, 2].map(|nth| self.cluster.world.network.hosts[&replicas[nth]])
     }
 
     /// The survivor stops getting each log at a time of its own, before or during a split, or never.

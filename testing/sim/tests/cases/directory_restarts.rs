@@ -88,7 +88,7 @@ fn a_lane_follows_the_directory_to_its_new_lineage() -> Result<(), Failure> {
     cluster.audit()
 }
 
-/// The restart is a unanimous election, and the keeper behind the broken link hears of it from one peer.
+/// The restart is a cold election, and the keeper behind the broken link hears of it from one peer.
 #[test]
 fn sends_go_round_a_broken_link_after_a_restart() -> Result<(), Failure> {
     (0..3).try_for_each(|nth| {

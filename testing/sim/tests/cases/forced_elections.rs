@@ -400,9 +400,9 @@ fn a_power_cut_and_one_lost_disk_in_a_move_need_no_recovery() {
     (0..50).for_each(|_| _ = deposit(&mut cluster, 1));
     cluster.run_for(10 * SECOND);
     cluster.inject(newcomer, slow_disk(400));
-    let demotions = count(&cluster, "a voter is demoted");
+    let sharings = count(&cluster, "a seat is shared");
     cluster.evacuate(leaver, true);
-    assert!(cluster.run_until(9 * SECOND, |it| count(it, "a voter is demoted") > demotions));
+    assert!(cluster.run_until(9 * SECOND, |it| count(it, "a seat is shared") > sharings));
     cluster.run_for(SECOND / 50);
     keepers.iter().for_each(|keeper| cluster.cut_power(*keeper));
     cluster.swap_disk(emptied, cluster.rejoined_disk());

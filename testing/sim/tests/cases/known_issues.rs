@@ -65,7 +65,6 @@ fn a_shard_does_without_a_keeper_that_always_misjudges_logs() {
 }
 
 #[test]
-#[should_panic(expected = "the shard has stopped")]
 fn two_keepers_may_restart_in_quick_succession_beside_a_rehearsals_disk() {
     for gap_ms in (0..2000).step_by(100) {
         let (mut cluster, mut disks) = rehearsed(0, 3, REHEARSALS[1]);

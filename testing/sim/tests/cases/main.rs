@@ -15,6 +15,7 @@ mod elections;
 mod exports;
 mod failed_syncs;
 mod failover;
+mod five_replicas;
 mod forced_elections;
 mod forgotten_moves;
 mod foundings;

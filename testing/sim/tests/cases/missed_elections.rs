@@ -1,4 +1,4 @@
-//! A replica lacks a unanimous election, because it was away or its disk is old, and follows the
+//! A replica lacks a cold election, because it was away or its disk is old, and follows the
 //! running peer that has it.
 
 use twinrun_proto::ShardId;

@@ -110,7 +110,8 @@ fn draining_a_dead_keeper_keeps_every_shard_in_three_zones() {
     cluster.run_until(60 * SECOND, |it| {
         let view = it.views().max_by_key(|view| view.version).unwrap();
         for placement in view.placement.values() {
-            let zones = BTreeSet::from(placement.replicas.map(|it| &view.nodes[&it].zone));
+            let zones =
+                BTreeSet::from_iter(placement.replicas.iter().map(|it| &view.nodes[it].zone));
             assert_eq!(zones.len(), 3, "a shard has two replicas in one zone");
         }
         view.placement.values().all(|it| !it.is_held_by(NodeId::of("keeper-0")))

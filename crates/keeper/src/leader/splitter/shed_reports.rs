@@ -1,7 +1,7 @@
 //! Logs the shedding of the other half's rows, once two replicas have found the same sum for them.
 //!
 //! A recovery fills a child that lacks its slots from those rows. So they stay until each of the child's
-//! three disks has its adoption, and any one of them would do.
+//! disks has its adoption, and any one of them would do.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -49,6 +49,18 @@ fn a_split() {
 }
 
 #[test]
+fn a_change_to_five_replicas_and_the_death_of_two_keepers() {
+    let mut flight = Flight::new();
+    let mut site = flight.start("old", |options| options.keepers = 5);
+    flight.take_off(&site);
+    let calls = keep_giving(&site, 2);
+    eventually("the shards have grown", || site.try_run(&[&"replicas", &"5"]).is_ok());
+    ["keeper-0", "keeper-1"].iter().for_each(|keeper| site.cluster.kill(keeper).unwrap());
+    drop(calls);
+    flight.land(&site);
+}
+
+#[test]
 fn a_restore_from_a_backup_whose_work_the_old_cluster_has_done() {
     let (flight, old) = in_flight();
     let (calls, backup) = (keep_giving(&old, 2), flight.path("backup"));
