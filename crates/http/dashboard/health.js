@@ -26,7 +26,7 @@ const FAILURES = {
   403: 'Their token lacks the invoke scope.',
   404: 'They name a type or a handler that the active build lacks.',
   410: 'Their key was cancelled, or their entity was deleted.',
-  422: 'They use one idempotency key for different requests.',
+  422: BAD_KEYS.reused_keys.advice,
   429: 'The cluster is overloaded.',
   503: 'They stopped waiting, or were put off.',
 };
@@ -117,10 +117,14 @@ function leaderlessShards(cluster) {
   const stopped = shards.filter((shard) => !shard.leader).length;
   if (stopped === 0) return [];
   const missing = keepers(cluster, (state) => state === 'down');
-  const advice = missing.length > 0 ? `Start ${joined(missing)}, or repair the network.` : (diskAdvice(cluster) ?? "If this lasts, check the keepers' disks and the network between them.");
+  const advice = missing.length > 0 ? `Start ${joined(missing)}, or repair the network.` : (archiveAdvice(cluster) ?? diskAdvice(cluster) ?? "If this lasts, check the keepers' disks and the network between them.");
   const title = stopped === shards.length ? STOPPED : 'Some payments are not going through.';
   return [{ level: 'stopped', title, text: `There is no leader for ${stopped} of ${shards.length} shards. ${advice}` }];
 }
+
+/** @param {Cluster} cluster */
+const archiveAdvice = ({ warnings }) =>
+  warnings.some((text) => /archive.*these shards (wait|do not serve)/.test(text)) ? 'The archive keeps them from serving, as the warning below explains.' : undefined;
 
 /** @param {Cluster} cluster @returns {Finding[]} */
 function missingWorkers({ nodes, copies, warnings }) {

@@ -17,6 +17,7 @@ export const ERRORS = {
 export const BAD_KEYS = {
   undated_keys: { status: '400', kind: 'An undated key', advice: 'Their keys have no date, and this cluster takes only dated ones.' },
   early_keys: { status: '503', kind: 'A key from the future', advice: "Their keys are dated in the future. Check the callers' clocks." },
+  reused_keys: { status: '422', kind: 'A reused key', advice: 'They use one idempotency key for different requests.' },
   doubted_keys: { status: '503', kind: 'A key in doubt', advice: 'Their undated keys may have run in lost commits. See the warning of `twinrun status`.' },
   expired_keys: { status: '410', kind: 'An expired key', advice: "Their keys have expired. Check the callers' clocks, and `twinrun retention`." },
 };

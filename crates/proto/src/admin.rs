@@ -435,6 +435,8 @@ pub struct Counters {
     pub expired_keys: u64,
     /// Calls that were put off because their undated key may have run in lost commits.
     pub doubted_keys: u64,
+    /// Calls that were refused because another request had used their key.
+    pub reused_keys: u64,
     pub reads: u64,
     /// Attempts at effects that their service performed or accepted,
     pub effects_taken: u64,

@@ -159,6 +159,12 @@ scenario('callers whose keys have all expired are an outage', async () => {
   await failUntilRed(() => cluster.invoke('a', 'deposit', DEPOSIT, key()), /410.*expired/);
 });
 
+scenario('Rust callers who all reuse one key are an outage', async () => {
+  const key = datedKey(Date.now());
+  await cluster.invoke('rust', 'deposit', { amount: 987_654 }, key);
+  await failUntilRed(() => cluster.invokeFromRust({ key }), /422.*one idempotency key/);
+});
+
 scenario('a bank that refuses every payout is no success', async () => {
   await cluster.invoke('refused', 'deposit', { amount: 1_000_000 });
   Object.assign(cluster.service, { status: 402, outcome: 'refused' });

@@ -63,6 +63,7 @@ pub fn give(
             replies.answer(asker.call(), &statement, seal)
         }
         Answer::Taken(statement) => {
+            out.counters.reused_keys += 1;
             proposal.note_answer_about(statement.id);
             replies.answer(asker.call(), &statement, seal)
         }
