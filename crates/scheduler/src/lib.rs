@@ -200,7 +200,7 @@ impl Scheduler {
             self.jobs.push_probe(pool, hazards, demand, (suspect, probe));
         } else {
             let (carrying, computing) = (PER_STEP * steps.len() as u32, costs.estimate(steps));
-            let draft = self.jobs.batch_for(demand, Cost { carrying, computing }, steps.len());
+            let draft = self.jobs.batch_for(demand, Cost { carrying, computing, ..Cost::default() }, steps.len());
             draft.shared.follow(shared);
             draft.add(ticket, input, steps.drain(..));
         }
@@ -269,7 +269,7 @@ impl Scheduler {
             probe.add(ticket, request);
             self.preludes.push_probe(pool, hazards, demand, (suspect, probe));
         } else {
-            let cost = Cost { carrying: PER_PRELUDE, ..Cost::default() };
+            let cost = Cost { carrying: PER_STEP, looking_up: PER_PRELUDE, ..Cost::default() };
             self.preludes.batch_for(demand, cost, 1).add(ticket, request);
         }
         self.has_news = true;

@@ -85,11 +85,11 @@ pub const COSTLY_STEP: Duration = us(50);
 pub const BATCH_COMPUTING: Duration = us(2500);
 /// Workers are full while their work waits this long to start, on average. That is two costly batches.
 pub const FULL_BACKLOG: Duration = ms(5);
-/// What a worker's one thread for cheap work is booked for. These three are generous guesses, so that a
+/// What a worker's one thread for cheap work is booked for. These two are generous guesses, so that a
 /// packed worker has time to spare. One that falls behind all the same says so in its reports.
 pub const PER_BATCH: Duration = us(20);
 pub const PER_STEP: Duration = us(6);
-/// Three times its cost. Nothing reports a queue of lookups, and each open one needs a connection.
+/// The same for its thread for lookups, at three times the cost. Nothing reports a queue of lookups, and each open one needs a connection.
 pub const PER_PRELUDE: Duration = us(200);
 /// A packed worker takes no more while it is booked this far ahead. It must be more than the
 /// passes of a keeper's threads book at once, or the crew would change with each.

@@ -167,7 +167,7 @@ impl CrewAttempt {
             FromWorker::Reports { runs, backlog_us, .. } => {
                 let (now, backlog) =
                     (cx.pool.clock.monotonic(), Duration::from_micros(backlog_us.into()));
-                cx.pool.update(from, |worker| worker.booked.raise(now, backlog));
+                cx.pool.update(from, |worker| worker.booked.handlers.raise(now, backlog));
                 // One worker that was paused must not make all look full.
                 let sample = backlog.min(2 * FULL_BACKLOG).as_micros() as u64;
                 cx.workers_backlog_us = (cx.workers_backlog_us * 15 + sample) / 16;

@@ -94,7 +94,7 @@ impl Assignment {
         let (mut process, mut epoch) = (Incarnation(0), 0);
         pool.update(member.node, |worker| {
             worker.load += steps;
-            worker.booked.add(now, cost.on(worker));
+            cost.book(now, worker);
             (process, epoch) = (worker.process.unwrap_or(process), worker.epoch);
         });
         Self { member, process, epoch, since: pool.now(), steps, excused: false, is_cleared: false }

@@ -17,9 +17,16 @@ use crate::timing::{BOOKING_HORIZON, BUSY_PACE};
 /// One for each keeper process. Clones share their figures.
 #[derive(Clone, Default)]
 pub struct Bookings {
-    workers: Arc<Mutex<BTreeMap<NodeId, Weak<Booked>>>>,
+    workers: Arc<Mutex<BTreeMap<NodeId, Weak<WorkersTime>>>>,
     /// Runs ahead of the clock while steps come faster than [`BUSY_PACE`].
     pace: Arc<Booked>,
+}
+
+/// A worker performs lookups on a thread of their own, so they hold up no run.
+#[derive(Default)]
+pub struct WorkersTime {
+    pub handlers: Booked,
+    pub lookups: Booked,
 }
 
 /// The moment up to which something is booked. It is in the past for what is idle.
@@ -27,7 +34,7 @@ pub struct Bookings {
 pub struct Booked(AtomicU64);
 
 impl Bookings {
-    pub(super) fn of(&self, node: NodeId) -> Arc<Booked> {
+    pub(super) fn of(&self, node: NodeId) -> Arc<WorkersTime> {
         let mut workers = self.workers.lock().expect("a keeper does not outlive a panic");
         workers.get(&node).and_then(Weak::upgrade).unwrap_or_else(|| {
             let booked = Arc::default();

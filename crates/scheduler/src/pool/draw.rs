@@ -55,6 +55,11 @@ impl Demand {
         [self.build, self.stand_in, active].into_iter().flatten()
     }
 
+    /// Whether any crew of the active build will do.
+    fn is_plain(&self) -> bool {
+        self.build.is_none() && self.last_crew.is_empty() && self.shunned.is_empty()
+    }
+
     #[cold]
     fn avoid(&mut self, past: &Past) {
         let machines = |crews: &[Crew]| crews.iter().flatten().map(|m| m.machine).collect();
@@ -130,7 +135,7 @@ impl Pool {
     ) -> Result<Crew, Shortage> {
         // Packed workers are neighbours, and what has stopped one may have stopped the next.
         let order = match self.order_for(demand) {
-            Order::Packed { .. } if !taken.is_empty() || demand.probe_since.is_some() => {
+            Order::Packed | Order::Lookups if !taken.is_empty() || demand.probe_since.is_some() => {
                 Order::Scattered
             }
             order => order,
@@ -150,13 +155,16 @@ impl Pool {
         let complete = crew.len() == count;
         let worst = crew.iter().map(|member| reluctance(member.machine)).max().filter(|_| complete);
         if worst == Some(Reluctance::None) {
-            let booked = crew.iter().filter_map(|it| self.get(it.node)).map(|it| it.booked.until());
+            let booked = crew.iter().filter_map(|it| self.get(it.node)).map(|it| order.booked_until(it));
             if booked
                 .max()
                 .is_some_and(|until| until - self.clock.monotonic() > order.booking_limit())
                 && self.ring.widen(self.now())
             {
                 self.restock();
+            }
+            if order == Order::Packed && count == self.copies() && demand.is_plain() {
+                self.keep_packing_on(&crew);
             }
             return Ok(self.mark_drawn(crew));
         }

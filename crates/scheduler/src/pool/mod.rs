@@ -55,6 +55,7 @@ pub struct Pool {
     last_survey: Option<Moment>,
     /// Rotates the choice among equally good workers.
     turn: u64,
+    packed: order::PackedCrew,
     attempts: u64,
     pub lacks_of_shared: u64,
     /// Since when work has been waiting for workers.
@@ -81,6 +82,7 @@ impl Pool {
             next_heartbeat: now.moment + HEARTBEAT,
             last_survey: None,
             turn: 0,
+            packed: Default::default(),
             attempts: 0,
             lacks_of_shared: 0,
             backlog_since: None,

@@ -7,17 +7,19 @@
 
 use std::time::Duration;
 
-use twinrun_proto::Timestamp;
+use smallvec::SmallVec;
+use twinrun_proto::outcome::Member;
+use twinrun_proto::{Moment, Timestamp};
 
 use super::{Demand, LEAST_REACH, Pool, Worker};
 use crate::timing::{PACKED_UP_TO, PER_BATCH, SHIFT_EVERY, SPILL_AFTER};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Order {
-    /// From this many places after the start of the shift.
-    Packed {
-        skipping: u64,
-    },
+    /// This thread's last crew while that has room, and then from the start of the shift.
+    Packed,
+    /// Packed too, but beginning behind the shift's first crew.
+    Lookups,
     /// In turn among the first that work is packed on, whose links carry packets anyway.
     BesidePacked,
     Spread,
@@ -27,27 +29,58 @@ pub enum Order {
 impl Order {
     /// A worker that is booked further ahead is chosen only if none in reach has more room.
     pub fn booking_limit(self) -> Duration {
-        if matches!(self, Self::Packed { .. }) { PACKED_UP_TO } else { SPILL_AFTER }
+        if matches!(self, Self::Packed | Self::Lookups) { PACKED_UP_TO } else { SPILL_AFTER }
     }
+
+    pub fn booked_until(self, Worker { booked, .. }: &Worker) -> Moment {
+        let lookups = if self == Self::Lookups { booked.lookups.until() } else { Moment::default() };
+        booked.handlers.until().max(lookups)
+    }
+}
+
+/// The crew that a thread last packed work on. If it went back to the shift's first crew whenever that
+/// had room, two busy threads would both keep changing crews. Each change leaves hot entities behind, and
+/// so costs every pass another dispatch and as many more writes as a crew has members.
+#[derive(Default)]
+pub struct PackedCrew {
+    /// Counted from the start of the shift, so that the crew moves on with it.
+    ranks: SmallVec<[u64; 3]>,
+    /// They are forgotten once the shifts have gone round, in case the load has fallen.
+    round: u64,
 }
 
 /// What a batch is expected to cost each of its workers.
 #[derive(Clone, Copy, Default)]
 pub struct Cost {
-    /// To read, answer and perform lookups for, which one thread does.
+    /// To read, run and answer, which one thread does.
     pub carrying: Duration,
     /// In costly handlers, which share all the cores.
     pub computing: Duration,
+    pub looking_up: Duration,
+}
+
+/// Where the present shift stands.
+#[derive(Clone, Copy)]
+struct Shift {
+    /// How many workers it moves among.
+    circle: u64,
+    start: u64,
+    round: u64,
+}
+
+impl Shift {
+    fn rank_of(self, worker: &Worker) -> u64 {
+        let place = worker.place as u64;
+        if place < self.circle { (place + self.circle - self.start) % self.circle } else { place }
+    }
 }
 
 impl Pool {
     pub(super) fn order_for(&self, demand: &Demand) -> Order {
-        // Preludes are kept off the packed crew. They would fill one member after another, and each
-        // change of crew is one more dispatch in every pass, for the hot entities that stay behind.
-        let skipping = if demand.away_from_keeper { self.copies() as u64 } else { 0 };
         match self.is_busy() {
             _ if demand.is_costly => Order::Spread,
-            true => Order::Packed { skipping },
+            true if demand.away_from_keeper => Order::Lookups,
+            true => Order::Packed,
             false => Order::Scattered,
         }
     }
@@ -63,21 +96,19 @@ impl Pool {
     /// Gives each worker a key, by which the least is chosen first.
     pub(super) fn ranking(&self, order: Order) -> impl Fn(&Worker) -> (u64, u64) {
         let now = self.clock.monotonic();
-        let circle = self.ring.listed.len().clamp(1, LEAST_REACH) as u64;
-        let shift = shift_at(self.clock.wall()) % circle;
+        let (shift, crew) = (self.shift(), self.copies() as u64);
         let size = self.ring.listed.len().max(1) as u64;
+        let kept = if self.packed.round == shift.round { &self.packed.ranks[..] } else { &[] };
         move |worker| {
-            let (place, booked) = (worker.place as u64, worker.booked.until());
+            let (place, booked) = (worker.place as u64, order.booked_until(worker));
+            let (rank, circle) = (shift.rank_of(worker), shift.circle);
             match order {
-                Order::Packed { .. } if booked - now > PACKED_UP_TO => (booked.0, 0),
-                Order::Packed { skipping } if place < circle => {
-                    (0, (place + 2 * circle - shift - skipping % circle) % circle)
-                }
-                Order::Packed { .. } => (0, place),
-                Order::BesidePacked if place < circle => {
-                    let (rank, crew) = ((place + circle - shift) % circle, self.copies() as u64);
-                    (rank / crew, (rank + self.turn) % crew)
-                }
+                Order::Packed | Order::Lookups if booked - now > PACKED_UP_TO => (booked.0, 0),
+                Order::Packed if kept.contains(&rank) => (0, rank),
+                Order::Packed => (1, rank),
+                Order::Lookups if place < circle => (0, (rank + circle - crew % circle) % circle),
+                Order::Lookups => (0, place),
+                Order::BesidePacked if place < circle => (rank / crew, (rank + self.turn) % crew),
                 Order::BesidePacked => (place, 0),
                 Order::Spread if worker.place < self.ring.share => (booked.0, 0),
                 Order::Spread => (booked.max(now + SPILL_AFTER).0, booked.0),
@@ -87,6 +118,18 @@ impl Pool {
                 }
             }
         }
+    }
+
+    pub(super) fn keep_packing_on(&mut self, crew: &[Member]) {
+        let shift = self.shift();
+        let ranks = crew.iter().filter_map(|it| self.get(it.node)).map(|it| shift.rank_of(it));
+        self.packed = PackedCrew { ranks: ranks.collect(), round: shift.round };
+    }
+
+    fn shift(&self) -> Shift {
+        let circle = self.ring.listed.len().clamp(1, LEAST_REACH) as u64;
+        let number = shift_at(self.clock.wall());
+        Shift { circle, start: number % circle, round: number / circle }
     }
 
     /// A hot entity stays with its crew only within one shift, or each would in time have a crew of
@@ -105,8 +148,12 @@ fn shift_at(wall: Timestamp) -> u64 {
 }
 
 impl Cost {
-    pub fn on(self, worker: &Worker) -> Duration {
-        PER_BATCH + self.carrying + self.computing / u32::from(worker.cores.max(1))
+    pub fn book(self, now: Moment, Worker { booked, cores, .. }: &Worker) {
+        let computing = self.computing / u32::from((*cores).max(1));
+        booked.handlers.add(now, PER_BATCH + self.carrying + computing);
+        if !self.looking_up.is_zero() {
+            booked.lookups.add(now, self.looking_up);
+        }
     }
 }
 
@@ -114,5 +161,6 @@ impl std::ops::AddAssign for Cost {
     fn add_assign(&mut self, other: Self) {
         self.carrying += other.carrying;
         self.computing += other.computing;
+        self.looking_up += other.looking_up;
     }
 }

@@ -10,7 +10,7 @@ use twinrun_proto::time::ClockReading;
 use twinrun_proto::worker::Pong;
 use twinrun_proto::{BuildId, Incarnation, Moment};
 
-use super::bookings::Booked;
+use super::bookings::WorkersTime;
 use crate::clock::Clock;
 use crate::timing::{
     AVOID_CORRUPT, DOWN_AFTER, LAG_HALF_LIFE, LONGEST_REST, PING_AGAIN, RELAPSE_WITHIN, SLOW_AFTER,
@@ -31,7 +31,7 @@ pub struct Worker {
     /// Steps that it has been given and has not finished.
     pub load: usize,
     /// By all of this keeper's threads, on the monotonic clock.
-    pub booked: Arc<Booked>,
+    pub booked: Arc<WorkersTime>,
     pub cores: u16,
     /// Its index in the keeper's ring.
     pub place: usize,
@@ -81,7 +81,7 @@ impl Worker {
         member: Member,
         build: Option<BuildId>,
         place: usize,
-        booked: Arc<Booked>,
+        booked: Arc<WorkersTime>,
         now: Moment,
     ) -> Self {
         let never = Moment::default();
