@@ -10,10 +10,11 @@ use crate::dated::{KeyId, date_of};
 use crate::effect::LookupBody;
 use crate::request::{Origin, Purpose, Request};
 use crate::stream::{SendId, StreamId};
+use crate::time::Date;
 use crate::{Entity, InvocationId, Seal, TokenId, codec};
 
 /// A payment's request fits, and so takes one allocation in all.
-const INLINE_BYTES: usize = 128;
+const INLINE_BYTES: usize = 152;
 
 /// A shared handle on the encoding of a [`Request`], and on every hash that is taken of it.
 ///
@@ -22,19 +23,23 @@ const INLINE_BYTES: usize = 128;
 #[derive(Clone, Debug)]
 pub struct EncodedRequest(Arc<Parts>);
 
+/// In this order, so that the last stage of an invocation reads only the first lines of it.
 #[derive(Clone, Debug)]
+#[repr(C)]
 struct Parts {
     entity: Entity,
     id: InvocationId,
+    kind: Seal,
+    entity_hash: Seal,
+    /// Of its idempotency key.
+    date: Option<Date>,
+    sort: Sort,
+    is_intact: bool,
+    subject_bytes: u32,
+    body_bytes: u32,
     send: Option<SendId>,
     seal: Seal,
     subject_seal: Seal,
-    entity_hash: Seal,
-    kind: Seal,
-    subject_bytes: u32,
-    body_bytes: u32,
-    sort: Sort,
-    is_intact: bool,
     token: Option<TokenId>,
     bytes: SmallVec<[u8; INLINE_BYTES]>,
 }
@@ -42,6 +47,7 @@ struct Parts {
 /// What an [`Origin`] says of its invocation.
 struct Source {
     id: InvocationId,
+    date: Option<Date>,
     send: Option<SendId>,
     sort: Sort,
 }
@@ -59,12 +65,22 @@ enum Sort {
 
 impl Source {
     fn of_query(entity: &str, nonce: Seal) -> Self {
-        Self { id: InvocationId::of_query(entity, nonce), send: None, sort: Sort::Query }
+        Self {
+            id: InvocationId::of_query(entity, nonce),
+            date: None,
+            send: None,
+            sort: Sort::Query,
+        }
     }
 
     #[inline]
     fn of_call(entity: &str, key: &str) -> Self {
-        Self { id: InvocationId::of_name(entity, key), send: None, sort: Sort::Usual }
+        Self {
+            id: InvocationId::of_name(entity, key),
+            date: date_of(key),
+            send: None,
+            sort: Sort::Usual,
+        }
     }
 
     #[inline]
@@ -79,7 +95,7 @@ impl Source {
                 Sort::Usual
             }
         };
-        Self { id: send.invocation(), send: Some(send), sort }
+        Self { id: send.invocation(), date: None, send: Some(send), sort }
     }
 }
 
@@ -185,13 +201,14 @@ impl EncodedRequest {
         bytes: SmallVec<[u8; INLINE_BYTES]>,
         subject_bytes: usize,
         entity: Entity,
-        Source { id, send, sort }: Source,
+        Source { id, date, send, sort }: Source,
         (handler, body): (&str, &[u8]),
         (is_intact, token): (bool, Option<TokenId>),
     ) -> Self {
         let subject = &bytes[..subject_bytes];
         Self(Arc::new(Parts {
             id,
+            date,
             send,
             seal: Seal(u64::from_le_bytes(*subject.last_chunk().expect("it ends with the seal"))),
             subject_seal: Seal::of_bytes(subject),
@@ -250,7 +267,18 @@ impl EncodedRequest {
 
     #[inline]
     pub fn prefetch(&self) {
-        crate::prefetch(&*self.0);
+        crate::prefetch_shared(&self.0, size_of::<Parts>());
+    }
+
+    /// Only what names it, and what it takes to drop it.
+    #[inline]
+    pub fn prefetch_head(&self) {
+        crate::prefetch_shared(&self.0, std::mem::offset_of!(Parts, sort));
+        crate::prefetch_at(std::ptr::from_ref(&self.0.bytes).cast(), 1);
+        crate::prefetch_at(
+            std::ptr::from_ref(&self.0.bytes).wrapping_add(1).cast::<u8>().wrapping_sub(1),
+            1,
+        );
     }
 
     /// The encoding of its subject.
@@ -317,7 +345,7 @@ impl EncodedRequest {
 
     #[inline]
     pub fn key_id(&self) -> KeyId {
-        KeyId { id: self.id(), date: self.idempotency_key().and_then(date_of) }
+        KeyId { id: self.id(), date: self.0.date }
     }
 
     pub fn handler(&self) -> &str {

@@ -81,7 +81,7 @@ pub mod worker;
 pub use backoff::Backoff;
 pub use extras::Extras;
 pub use names::{BuildId, Entity, Incarnation, InvocationId, MachineId, Name, NodeId, ShardId};
-pub use prefetch::{prefetch, prefetch_at};
+pub use prefetch::{prefetch, prefetch_at, prefetch_shared};
 pub use quorum::Quorum;
 pub use seal::{Seal, Sealed};
 pub use time::{Moment, Now, Timestamp};

@@ -24,7 +24,16 @@ pub struct BadName {
 /// Checks the name of an entity type, handler, service or node.
 #[inline]
 pub fn check_identifier(what: &'static str, name: &str) -> Result<(), BadName> {
-    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte);
+    const ALLOWED: [bool; 256] = {
+        let (mut allowed, mut byte) = ([false; 256], 0);
+        while byte < 128_u8 {
+            allowed[byte as usize] =
+                byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'-' | b'.');
+            byte += 1;
+        }
+        allowed
+    };
+    let allowed = |byte: u8| ALLOWED[usize::from(byte)];
     if (1..=limits::IDENTIFIER_BYTES).contains(&name.len()) && name.bytes().all(allowed) {
         return Ok(());
     }

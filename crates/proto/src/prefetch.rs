@@ -14,6 +14,13 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     prefetch_at(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
+/// The same for the first bytes of a shared value, and for its counts, which lie before them.
+#[inline(always)]
+pub fn prefetch_shared<T>(value: &std::sync::Arc<T>, bytes: usize) {
+    let counts = size_of::<[usize; 2]>();
+    prefetch_at(std::sync::Arc::as_ptr(value).cast::<u8>().wrapping_sub(counts), counts + bytes);
+}
+
 /// The same for any address, valid or not.
 #[inline(always)]
 pub fn prefetch_at(start: *const u8, bytes: usize) {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use self::reports::{ReportHead, ReportPlace, RunReports};
-pub use self::runs::Runs;
+pub use self::runs::{Runs, Steps};
 use crate::effect::{Claim, ClaimReport, EffectKey, Salt, Token};
 use crate::fence::Fence;
 use crate::incident::Incident;
@@ -327,7 +327,7 @@ pub struct Events {
 pub struct Preludes {
     pub attempt: AttemptId,
     pub salt: Salt,
-    pub steps: Vec<Step>,
+    pub steps: Steps,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

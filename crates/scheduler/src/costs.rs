@@ -19,9 +19,12 @@ const WEIGHT: f64 = 1.0 / 512.0;
 pub struct Costs(BTreeMap<Seal, f64>);
 
 impl Costs {
+    #[inline]
     pub fn estimate(&self, steps: &[JobStep]) -> Duration {
-        let total = if self.0.is_empty() { 0.0 } else { steps.iter().map(|it| self.of(it)).sum() };
-        Duration::from_micros(total as u64)
+        if self.0.is_empty() {
+            return Duration::ZERO;
+        }
+        Duration::from_micros(steps.iter().map(|it| self.of(it)).sum::<f64>() as u64)
     }
 
     /// `busy_us` is how long a copy took for all these steps. It is shared out as the estimates are.

@@ -105,6 +105,11 @@ struct Probe {
 
 impl Hazards {
     /// Whether this request has cost a worker, and so never runs but as a probe.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty() && self.cleared.is_empty()
+    }
+
     pub fn is_known(&self, request: Seal) -> bool {
         self.records.contains_key(&request)
     }
@@ -182,9 +187,8 @@ impl Hazards {
     /// Whether a prelude's probe may run on the keeper's machine, whose word could be the last that a
     /// verdict lacks. A small cluster has no other.
     pub fn may_try_at_home(&self, pool: &Pool, suspect: Suspect) -> bool {
-        let accusers: BTreeSet<_> = self.accusers(pool.now(), suspect).collect();
-        accusers.len() + 1 >= pool.copies()
-            && self.records.get(&suspect.request).is_some_and(|it| !it.was_tried_at_home)
+        self.records.get(&suspect.request).is_some_and(|it| !it.was_tried_at_home)
+            && BTreeSet::from_iter(self.accusers(pool.now(), suspect)).len() + 1 >= pool.copies()
     }
 
     pub fn note_tried_at_home(&mut self, request: Seal) {

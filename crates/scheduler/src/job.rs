@@ -167,18 +167,18 @@ pub enum TrialSide {
 }
 
 pub enum Ended {
-    Run(RunEnded),
+    Run(Box<RunEnded>),
     Prelude(Ticket, PreludeEnd),
     /// A retry that was over its handler's budget may start.
     Waited(Retry),
 }
 
 impl Ended {
+    #[inline]
     pub fn ticket(&self) -> Ticket {
         match self {
-            Self::Run(RunEnded { ticket, .. })
-            | Self::Prelude(ticket, _)
-            | Self::Waited(Retry { ticket, .. }) => *ticket,
+            Self::Run(run) => run.ticket,
+            Self::Prelude(ticket, _) | Self::Waited(Retry { ticket, .. }) => *ticket,
         }
     }
 }
@@ -264,11 +264,7 @@ pub enum Stop {
 
 pub enum PreludeEnd {
     /// The events are intact, and their clock readings are near this keeper's.
-    Recorded {
-        by: Member,
-        build: BuildId,
-        tape: Tape,
-    },
+    Recorded(Arc<Recording>),
     /// Its worker was slow, dead or skewed, or damaged an event. The leader hands it in again.
     Abandoned,
     Casualty,

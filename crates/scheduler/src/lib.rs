@@ -200,7 +200,11 @@ impl Scheduler {
             self.jobs.push_probe(pool, hazards, demand, (suspect, probe));
         } else {
             let (carrying, computing) = (PER_STEP * steps.len() as u32, costs.estimate(steps));
-            let draft = self.jobs.batch_for(demand, Cost { carrying, computing, ..Cost::default() }, steps.len());
+            let draft = self.jobs.batch_for(
+                demand,
+                Cost { carrying, computing, ..Cost::default() },
+                steps.len(),
+            );
             draft.shared.follow(shared);
             draft.add(ticket, input, steps.drain(..));
         }
@@ -209,6 +213,7 @@ impl Scheduler {
 
     /// Cuts a job down to the steps that may run together now. Returns what they ask of their crew
     /// and whether they are a probe, or else why none may run.
+    #[inline]
     fn plan(
         &mut self,
         input: Input,
@@ -222,30 +227,21 @@ impl Scheduler {
             Some(at) => steps.truncate(at),
             None => {}
         }
-        let cleared =
-            steps.iter().take_while(|it| hazards.take_clearance(it.request.suspect_seal())).count();
-        let is_hazard = |step: &JobStep| hazards.is_known(step.request.suspect_seal());
-        let is_probe =
-            cleared == 0 && (past.casualties > 0 || steps.first().is_some_and(is_hazard));
-        let unscored = steps.iter().take_while(|step| !is_hazard(step)).count();
-        let safe = match cleared {
-            0 if is_probe => unscored.clamp(1, PROBE_STEPS),
-            0 => unscored,
-            _ => cleared,
+        steps.truncate(queue::steps_that_fit(steps));
+        let is_probe = match hazards.is_empty() && past.casualties == 0 {
+            true => false,
+            false => cut_at_hazards(hazards, pool, input, steps, past)?,
         };
-        steps.truncate(safe.min(queue::steps_that_fit(steps)));
-
         let first = &steps.first().ok_or(Stop::Together)?.request;
-        if let Some(setback) = hazards.ban(pool, input.suspect(&steps[0])) {
-            return Err(setback.into());
-        }
         let demand = pool.demand(first.entity(), past, steps[0].taped_by());
         // A prelude's tape ties its own step to a build, which may have been withdrawn since.
         let is_of_other_build = |step: &JobStep| {
             step.taped_by() != steps[0].taped_by()
                 && pool.build_for(first.entity(), past, step.taped_by()) != demand.build
         };
-        steps.truncate(steps.iter().position(is_of_other_build).unwrap_or(steps.len()));
+        if let Some(at) = steps[1..].iter().position(is_of_other_build) {
+            steps.truncate(1 + at);
+        }
         let Input::After(Predecessor { attempt, .. }) = input else {
             return Ok((demand, is_probe));
         };
@@ -364,6 +360,9 @@ impl Scheduler {
             self.hand_over();
             self.cx.analyses.review(&mut self.cx.pool);
             self.retries.poll(&mut self.cx.pool.clock, &mut self.cx.ended);
+        }
+        if ended.is_empty() {
+            std::mem::swap(ended, &mut self.cx.ended);
         }
         ended.append(&mut self.cx.ended);
     }
@@ -562,10 +561,33 @@ impl Scheduler {
     }
 }
 
+/// Leaves the steps that are safe to run together, and returns whether they are a probe.
+#[cold]
+fn cut_at_hazards(
+    hazards: &mut Hazards,
+    pool: &Pool,
+    input: Input,
+    steps: &mut Vec<JobStep>,
+    past: &Past,
+) -> Result<bool, Stop> {
+    let cleared =
+        steps.iter().take_while(|it| hazards.take_clearance(it.request.suspect_seal())).count();
+    let is_hazard = |step: &JobStep| hazards.is_known(step.request.suspect_seal());
+    let is_probe = cleared == 0 && (past.casualties > 0 || steps.first().is_some_and(is_hazard));
+    let unscored = steps.iter().take_while(|step| !is_hazard(step)).count();
+    steps.truncate(match cleared {
+        0 if is_probe => unscored.clamp(1, PROBE_STEPS),
+        0 => unscored,
+        _ => cleared,
+    });
+    let first = steps.first().ok_or(Stop::Together)?;
+    hazards.ban(pool, input.suspect(first)).map_or(Ok(is_probe), |setback| Err(setback.into()))
+}
+
 /// The end of a job that no worker was given.
 fn unrun(ticket: Ticket, stop: Stop) -> Ended {
     let attempt = AttemptId { shard: ticket.shard, term: ticket.term, number: 0 };
     let attestors = Arc::new(Attestors { attempt, build: BuildId(0), crew: Crew::new() });
     let (input, agreed) = Default::default();
-    Ended::Run(RunEnded { ticket, attestors, input, agreed, stop })
+    Ended::Run(Box::new(RunEnded { ticket, attestors, input, agreed, stop }))
 }

@@ -1,6 +1,6 @@
 //! Work that waits for workers, gathered into batches.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use twinrun_proto::incident::Suspect;
 use twinrun_proto::limits::BATCH_BYTES;
@@ -40,20 +40,26 @@ pub struct Batch<W> {
 }
 
 pub struct Queue<W> {
-    by_demand: BTreeMap<Demand, VecDeque<(Cost, W)>>,
+    /// In their order. There are few, and nearly all work has the first.
+    by_demand: Vec<(Demand, VecDeque<(Cost, W)>)>,
     /// Each with the time from which its worker must have been heard.
     probes: VecDeque<(Demand, Moment, W)>,
 }
 
 impl<W: Work> Queue<W> {
     pub fn new() -> Self {
-        Self { by_demand: BTreeMap::new(), probes: VecDeque::new() }
+        Self { by_demand: Vec::new(), probes: VecDeque::new() }
     }
 
     /// The batch to which so many `steps` of this cost are to be added.
+    #[inline]
     pub fn batch_for(&mut self, mut demand: Demand, cost: Cost, steps: usize) -> &mut W {
         demand.is_costly = cost.computing >= COSTLY_STEP * steps as u32;
-        let batches = self.by_demand.entry(demand).or_insert_with(|| VecDeque::with_capacity(1));
+        let at = match self.by_demand.first().is_some_and(|(first, _)| *first == demand) {
+            true => 0,
+            false => self.place_of(demand),
+        };
+        let batches = &mut self.by_demand[at].1;
         let has_room = |(so_far, work): &(Cost, W)| {
             work.steps() < BATCH_STEPS
                 && work.bytes() < BATCH_BYTES
@@ -65,6 +71,13 @@ impl<W: Work> Queue<W> {
         let (so_far, work) = batches.back_mut().expect("one has room");
         *so_far += cost;
         work
+    }
+
+    fn place_of(&mut self, demand: Demand) -> usize {
+        self.by_demand.binary_search_by(|(it, _)| it.cmp(&demand)).unwrap_or_else(|at| {
+            self.by_demand.insert(at, (demand, VecDeque::with_capacity(1)));
+            at
+        })
     }
 
     pub fn push_probe(
@@ -88,7 +101,7 @@ impl<W: Work> Queue<W> {
             work.cancel(shard);
             work.steps() > 0
         };
-        self.by_demand.retain(|_, batches| {
+        self.by_demand.retain_mut(|(_, batches)| {
             batches.retain_mut(|(_, work)| is_left(work));
             !batches.is_empty()
         });
@@ -98,7 +111,7 @@ impl<W: Work> Queue<W> {
     /// Takes out the retries that no crew is left for, as they would hold up their entities.
     pub fn take_stranded(&mut self, pool: &Pool) -> Vec<Ticket> {
         let mut stranded = Vec::new();
-        for (_, batches) in self.by_demand.extract_if(.., |it, _| pool.lacks_fresh_crew(it)) {
+        for (_, batches) in self.by_demand.extract_if(.., |(it, _)| pool.lacks_fresh_crew(it)) {
             stranded.extend(batches.iter().flat_map(|(_, work)| work.tickets()));
         }
         self.probes.retain(|(demand, _, work)| {
@@ -116,16 +129,13 @@ impl<W: Work> Queue<W> {
 
     fn next_batch(&mut self, pool: &mut Pool, workers: usize) -> Option<Batch<W>> {
         // Retries sort last and are the oldest work, so they go first.
-        let (demand, queue, (build, crew)) = self
-            .by_demand
-            .iter_mut()
-            .rev()
-            .find_map(|(d, queue)| Some((d.clone(), queue, pool.draw(d, workers).ok()?)))?;
+        let mut demands = self.by_demand.iter().enumerate().rev();
+        let (at, (build, crew)) =
+            demands.find_map(|(at, (demand, _))| Some((at, pool.draw(demand, workers).ok()?)))?;
+        let (demand, queue) = &mut self.by_demand[at];
         let (cost, work) = queue.pop_front()?;
         pool.count_steps(work.steps());
-        if queue.is_empty() {
-            self.by_demand.remove(&demand);
-        }
+        let demand = if queue.is_empty() { self.by_demand.remove(at).0 } else { demand.clone() };
         Some(Batch { demand, build, crew, cost, work })
     }
 
@@ -151,7 +161,11 @@ impl<W: Work> Queue<W> {
 }
 
 /// How many of a run's first steps fit in one dispatch. It is never less than one.
+#[inline]
 pub fn steps_that_fit(steps: &[JobStep]) -> usize {
+    if steps.len() == 1 {
+        return 1;
+    }
     let mut bytes = 0;
     let has_room = |step: &&JobStep| {
         let room = bytes < BATCH_BYTES;

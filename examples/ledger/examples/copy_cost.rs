@@ -44,7 +44,7 @@ fn main() {
     let preludes = ToWorker::Preludes(Preludes {
         attempt: ATTEMPT,
         salt: Default::default(),
-        steps: vec![authorize.clone(); RUNS],
+        steps: vec![authorize.clone(); RUNS].into(),
     });
     let only = std::env::args().nth(1);
     if only.is_none() {

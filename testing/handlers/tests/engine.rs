@@ -229,7 +229,7 @@ fn with_prelude(mut step: Step) -> Step {
     worker.tell(ToWorker::Preludes(Preludes {
         attempt: ATTEMPT,
         salt: Default::default(),
-        steps: vec![step.clone()],
+        steps: vec![step.clone()].into(),
     }));
     worker.finish(worker.lookups[0], "5");
     let [FromWorker::Preludes { ended, .. }] = &worker.messages[..] else { panic!("no prelude") };
@@ -543,7 +543,8 @@ fn each_event_of_a_replayed_tape_is_a_sign_of_life() {
 #[test]
 fn work_starts_however_long_it_has_waited_for_a_thread() {
     let steps = vec![step("clock", 0)];
-    let preludes = Preludes { attempt: ATTEMPT, salt: Default::default(), steps: steps.clone() };
+    let preludes =
+        Preludes { attempt: ATTEMPT, salt: Default::default(), steps: steps.clone().into() };
     for message in [dispatch(None, steps), ToWorker::Preludes(preludes)] {
         for waited in [4, 6, 30] {
             let (mut executor, mut frontend) =

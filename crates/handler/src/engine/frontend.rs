@@ -123,6 +123,7 @@ impl Frontend {
             ToWorker::Dispatch(it) => self.handle_dispatch(now, link, &it),
             ToWorker::Events(it) => _ = it.open().map(|it| self.handle_events(now, link, it)),
             ToWorker::Preludes(Preludes { attempt, salt, steps }) => {
+                let Some(steps) = steps.decode() else { return };
                 if !steps.iter().all(|step| step.tape.began.is_near(now.wall)) {
                     return self.send(link, FromWorker::Skewed(attempt));
                 }

@@ -109,7 +109,7 @@ impl Crew {
         let preludes = ToWorker::Preludes(Preludes {
             attempt,
             salt: Default::default(),
-            steps: vec![step.clone()],
+            steps: vec![step.clone()].into(),
         });
         let Some((mut answers, _)) = self.exchange(LEAD..LEAD + 1, attempt, preludes, fakes) else {
             return Attempted::TimedOut;

@@ -341,6 +341,9 @@ fn is_used(
     tables: &mut Tables,
     needs_exemption: &mut Option<Box<Request>>,
 ) -> Result<bool, Damaged> {
+    if !tables.may_have_key_row(request.key_id())? {
+        return Ok(false);
+    }
     Ok(match tables.key_row(request.entity(), request.key_id())? {
         Some(row @ KeyRow::Barred(_))
             if !row.bars_request(HandlerId::of(request.handler()), token_of(request)) =>

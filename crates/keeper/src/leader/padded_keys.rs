@@ -15,12 +15,16 @@ use crate::asker::Asker;
 use crate::env::Env;
 
 /// The key with spaces round it under which release 0.1 began this request, if it did.
+#[inline]
 pub fn of_request(
     env: &Env,
     request: &EncodedRequest,
     queues: &Queues,
     tables: &mut Tables,
 ) -> Result<Option<Name>, Damaged> {
+    if !env.view.beginning.may_have_padded_keys() {
+        return Ok(None);
+    }
     for padded in request.idempotency_key().into_iter().flat_map(|key| spellings(env, key)) {
         let id = InvocationId::of(request.entity(), &padded);
         if queues.open.contains(id)

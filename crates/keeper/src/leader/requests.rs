@@ -95,22 +95,24 @@ impl Leader {
         }
     }
 
-    /// Makes [`Leader::handle_ended`] quicker for these.
-    pub fn prefetch_ended(&self, ended: &[Ended]) {
-        let runs = ended.iter().filter(|it| matches!(it, Ended::Run(_))).map(Ended::ticket);
-        self.core
-            .queues
-            .prefetch_runs(runs.filter(|it| it.shard == self.core.proposal.shard).map(RunId::of));
-    }
-
+    /// Takes its own out of what the lane's scheduler has handed back.
     pub fn handle_ended(
         &mut self,
         env: &Env,
-        ended: Ended,
+        ended: &mut Vec<Ended>,
         scheduler: &mut Scheduler,
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        self.endings(env, scheduler, out).handle(ended)
+        let (shard, queues) = (self.core.proposal.shard, &self.core.queues);
+        let is_own = |ended: &Ended| ended.ticket().shard == shard;
+        let own = ended.iter().filter(|it| is_own(it));
+        let runs = own.clone().filter(|it| matches!(it, Ended::Run(_)));
+        queues.prefetch_runs(runs.map(|it| RunId::of(it.ticket())));
+        queues.prefetch_preludes(
+            own.filter(|it| matches!(it, Ended::Prelude(..))).map(Ended::ticket),
+        );
+        let mut endings = self.endings(env, scheduler, out);
+        ended.extract_if(.., |it| is_own(it)).try_for_each(|it| endings.handle(it))
     }
 
     /// `from` leads the shard that has sent the message.

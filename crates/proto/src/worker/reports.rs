@@ -11,6 +11,7 @@ use crate::cursor::{Cursor, Put};
 /// it in place.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RunReports {
+    #[serde(with = "heads")]
     pub heads: Vec<ReportHead>,
     /// One for each step of each run.
     pub attestations: Vec<Seal>,
@@ -19,12 +20,47 @@ pub struct RunReports {
 }
 
 /// A [`RunReport`] without its steps.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct ReportHead {
     pub run: u32,
     pub steps: u32,
     pub added: u32,
     pub busy_us: u32,
+}
+
+/// The column of heads as one string of varints, which takes a fifth of serde's instructions to read.
+mod heads {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::ReportHead;
+    use crate::cursor::{Cursor, Put};
+
+    pub fn serialize<S: Serializer>(heads: &[ReportHead], to: S) -> Result<S::Ok, S::Error> {
+        let mut column = Vec::with_capacity(5 * heads.len());
+        for &ReportHead { run, steps, added, busy_us } in heads {
+            [run, steps, added, busy_us].into_iter().for_each(|it| column.put_varint(it.into()));
+        }
+        to.serialize_bytes(&column)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Vec<ReportHead>, D::Error> {
+        let column = Cursor(Deserialize::deserialize(from)?);
+        read(column).ok_or_else(|| serde::de::Error::custom("the heads of reports are malformed"))
+    }
+
+    fn read(mut rest: Cursor) -> Option<Vec<ReportHead>> {
+        let mut heads = Vec::with_capacity(rest.0.len() / 4);
+        while !rest.0.is_empty() {
+            let mut next = || u32::try_from(rest.varint()?).ok();
+            heads.push(ReportHead {
+                run: next()?,
+                steps: next()?,
+                added: next()?,
+                busy_us: next()?,
+            });
+        }
+        Some(heads)
+    }
 }
 
 /// Where one run's steps lie in the columns.

@@ -1,11 +1,11 @@
-//! The runs of a dispatch, as one block of bytes.
+//! The runs of a dispatch, or the steps of a batch of preludes, as one block of bytes.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Run;
+use super::{Run, Stamp, Step};
 use crate::codec;
 use crate::cursor::Put;
 use crate::tape::Tape;
@@ -56,6 +56,38 @@ impl From<Vec<Run>> for Runs {
         let mut encoded = Vec::new();
         runs.iter().for_each(|run| codec::encode_into(run, &mut encoded));
         Self { count: runs.len() as u32, encoded: encoded.into() }
+    }
+}
+
+/// The encoding of a list of [`Step`]s.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Steps(Bytes);
+
+impl Steps {
+    /// From the encodings of their requests, which are about so long together.
+    pub fn on_blank_tapes<'a>(
+        requests: impl ExactSizeIterator<Item = &'a [u8]>,
+        bytes: usize,
+        stamp: Stamp,
+    ) -> Self {
+        let mut encoded = Vec::with_capacity(bytes + (1 + requests.len()) * size_of::<Tape>());
+        encoded.put_varint(requests.len() as u64);
+        for (index, request) in (0..).zip(requests) {
+            encoded.extend_from_slice(request);
+            codec::encode_into(&(stamp.tape(index, 0), false), &mut encoded);
+        }
+        Self(encoded.into())
+    }
+
+    /// `None` if they are malformed.
+    pub fn decode(&self) -> Option<Vec<Step>> {
+        codec::decode(&self.0).ok()
+    }
+}
+
+impl From<Vec<Step>> for Steps {
+    fn from(steps: Vec<Step>) -> Self {
+        Self(codec::encode(&steps))
     }
 }
 

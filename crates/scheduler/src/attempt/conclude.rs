@@ -112,7 +112,7 @@ impl CrewAttempt {
             cx.analyses.add(&mut cx.pool, *dispute);
         }
         let ticket = self.tickets[index];
-        cx.ended.push(Ended::Run(RunEnded { ticket, attestors, input, agreed, stop }));
+        cx.ended.push(Ended::Run(Box::new(RunEnded { ticket, attestors, input, agreed, stop })));
     }
 
     /// The first `count` of the copies that have reported a run, and then of those that have not.

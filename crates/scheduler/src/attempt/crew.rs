@@ -12,7 +12,7 @@ use twinrun_proto::outcome::{AttemptId, Member};
 use twinrun_proto::shared::SharedTable;
 use twinrun_proto::tape::Event;
 use twinrun_proto::worker::{Dispatch, Events, FromWorker, ReportHead, RunReports, Runs, ToWorker};
-use twinrun_proto::{BuildId, NodeId, Seal, Sealed, ShardId, prefetch};
+use twinrun_proto::{BuildId, Moment, NodeId, Seal, Sealed, ShardId, prefetch};
 
 use super::open_run::{FirstReport, OpenRun, Reported};
 use super::{Age, Assignment, Presence, Setback};
@@ -248,10 +248,10 @@ impl CrewAttempt {
             let took_us = now.0.saturating_sub(fed.0);
             let first = run.first_report.get_or_insert_with(|| FirstReport {
                 at: now,
-                took: Duration::from_micros(took_us),
-                busy: Duration::from_micros(busy_us),
+                took_us: took_us.min(u32::MAX.into()) as u32,
+                busy_us: busy_us as u32,
             });
-            due = due.min((first.at + first.busy).max(since));
+            due = due.min(Moment(first.at.0.saturating_add(first.busy_us.into())).max(since));
             run.least_busy_us = run.least_busy_us.min(busy_us as u32);
             run.reports.push(Reported { message, place, copy: copy as u8, is_brief });
             self.reported[copy] += 1;

@@ -61,9 +61,19 @@ impl Reported {
 pub(super) struct FirstReport {
     pub at: Moment,
     /// Since that copy was last given something to work on.
-    pub took: Duration,
+    pub took_us: u32,
     /// How long it computed in all. Another copy may share its core, and take twice as long.
-    pub busy: Duration,
+    pub busy_us: u32,
+}
+
+impl FirstReport {
+    pub fn took(self) -> Duration {
+        Duration::from_micros(self.took_us.into())
+    }
+
+    pub fn busy(self) -> Duration {
+        Duration::from_micros(self.busy_us.into())
+    }
 }
 
 impl OpenRun {
@@ -82,6 +92,7 @@ impl OpenRun {
     }
 
     /// Its place among the attempt's steps.
+    #[inline]
     pub fn steps(&self) -> Range<usize> {
         self.steps.start as usize..self.steps.end as usize
     }
@@ -103,6 +114,7 @@ impl OpenRun {
         self.waiting & 1 << copy != 0 && self.report_of(copy).is_none()
     }
 
+    #[inline]
     pub(super) fn report_of(&self, copy: usize) -> Option<&Reported> {
         self.reports.iter().find(|reported| usize::from(reported.copy) == copy)
     }

@@ -1,16 +1,17 @@
 //! A batch of preludes on one worker.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::tape::{Event, Tape};
-use twinrun_proto::worker::{FromWorker, Preludes, Stamp, Step, ToWorker};
+use twinrun_proto::worker::{FromWorker, Preludes, Stamp, Steps, ToWorker};
 use twinrun_proto::{BuildId, NodeId, ShardId};
 
 use super::{Age, Assignment, Presence, Setback};
 use crate::queue::{Batch, Work};
-use crate::{Context, Ended, PreludeEnd, Ticket};
+use crate::{Context, Ended, PreludeEnd, Recording, Ticket};
 
 /// Preludes that wait for a worker.
 #[derive(Default)]
@@ -65,13 +66,9 @@ impl PreludeAttempt {
         let (by, probe) = (crew[0], demand.probe_since.is_some());
         let (open, request) = (batch.steps(), batch.preludes[0].1.suspect_seal());
         let stamp = cx.stamp();
-        let (tickets, steps) = (0..)
-            .zip(batch.preludes)
-            .map(|(index, (ticket, request))| {
-                let request = request.decode();
-                (Some(ticket), Step { request, tape: stamp.tape(index, 0), resumed: false })
-            })
-            .unzip();
+        let tickets = batch.preludes.iter().map(|(ticket, _)| Some(*ticket)).collect();
+        let requests = batch.preludes.iter().map(|(_, request)| request.bytes());
+        let steps = Steps::on_blank_tapes(requests, batch.bytes, stamp);
         let worker = Assignment::new(&mut cx.pool, by, open, cost);
         if probe {
             cx.pool.ping(by.node);
@@ -175,11 +172,8 @@ impl PreludeAttempt {
             true => {
                 let (blank, prelude) =
                     (self.stamp.tape(index as u32, 0), Some(events.len() as u32));
-                PreludeEnd::Recorded {
-                    by,
-                    build: self.build,
-                    tape: Tape { prelude, events, ..blank },
-                }
+                let (tape, build) = (Tape { prelude, events, ..blank }, self.build);
+                PreludeEnd::Recorded(Arc::new(Recording::Prelude { tape, by, build }))
             }
             false => PreludeEnd::Abandoned,
         };

@@ -178,8 +178,8 @@ impl CrewAttempt {
     /// Starting again would take as long as the first copy did, and the next crew could lag as much.
     fn is_worth_waiting_for(&self, cx: &mut Context, index: usize) -> bool {
         let first = self.runs[index].as_ref().and_then(|run| run.first_report);
-        first.is_some_and(|FirstReport { at, busy, .. }| {
-            !cx.pool.clock.reached(at + (at - self.copies[LEAD].since) + 2 * busy)
+        first.is_some_and(|first @ FirstReport { at, .. }| {
+            !cx.pool.clock.reached(at + (at - self.copies[LEAD].since) + 2 * first.busy())
         })
     }
 
@@ -212,7 +212,8 @@ impl CrewAttempt {
 
     /// Whether a copy is further behind the first to report than its own work can explain.
     fn is_late(&self, cx: &mut Context, run: &OpenRun, copy: usize, standing: CopyStatus) -> bool {
-        let Some(FirstReport { at: first, took, busy }) = run.first_report else { return false };
+        let Some(report) = run.first_report else { return false };
+        let (first, took, busy) = (report.at, report.took(), report.busy());
         // A lead's event leaves only when it next waits, so the others may have its computing ahead.
         let (first, took) = (first + busy.saturating_sub(took), took.max(busy));
         let assignment = &self.copies[copy];

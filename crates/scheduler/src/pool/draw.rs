@@ -155,7 +155,8 @@ impl Pool {
         let complete = crew.len() == count;
         let worst = crew.iter().map(|member| reluctance(member.machine)).max().filter(|_| complete);
         if worst == Some(Reluctance::None) {
-            let booked = crew.iter().filter_map(|it| self.get(it.node)).map(|it| order.booked_until(it));
+            let booked =
+                crew.iter().filter_map(|it| self.get(it.node)).map(|it| order.booked_until(it));
             if booked
                 .max()
                 .is_some_and(|until| until - self.clock.monotonic() > order.booking_limit())

@@ -33,7 +33,8 @@ impl Order {
     }
 
     pub fn booked_until(self, Worker { booked, .. }: &Worker) -> Moment {
-        let lookups = if self == Self::Lookups { booked.lookups.until() } else { Moment::default() };
+        let lookups =
+            if self == Self::Lookups { booked.lookups.until() } else { Moment::default() };
         booked.handlers.until().max(lookups)
     }
 }

@@ -33,7 +33,7 @@ fn run_of(rig: &mut Rig, bodies: &[&str]) -> RunEnded {
     });
     rig.run_for(ms(2));
     match rig.captured.take().unwrap().pop() {
-        Some(Ended::Run(ended)) => ended,
+        Some(Ended::Run(ended)) => *ended,
         _ => panic!("the run did not end"),
     }
 }

@@ -150,7 +150,7 @@ impl Host {
                 runs.into_iter().flat_map(|run| run.steps).map(|step| step.request).collect()
             }
             ToWorker::Preludes(preludes) => {
-                preludes.steps.iter().map(|step| step.request.clone()).collect()
+                preludes.steps.decode().unwrap().into_iter().map(|step| step.request).collect()
             }
             _ => Vec::new(),
         };

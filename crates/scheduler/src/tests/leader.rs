@@ -2,7 +2,6 @@
 //! the only step of its run, on an entity that has no state.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use crate::Agreed;
@@ -81,8 +80,8 @@ impl Leader {
         let invocation = &mut self.invocations[id];
         let mut needs_prelude = matches!(ended, Ended::Prelude(..));
         let stop = match ended {
-            Ended::Prelude(_, PreludeEnd::Recorded { by, build, tape }) => {
-                invocation.step.recording = Some(Arc::new(Recording::Prelude { tape, by, build }));
+            Ended::Prelude(_, PreludeEnd::Recorded(recording)) => {
+                invocation.step.recording = Some(recording);
                 return self.hand_in(scheduler, id, false);
             }
             Ended::Prelude(_, PreludeEnd::Abandoned) => Stop::Abandoned,

@@ -30,6 +30,12 @@ impl Tables {
         })
     }
 
+    /// If not, [`Self::key_row`] would find none, and this says so sooner.
+    #[inline]
+    pub fn may_have_key_row(&mut self, key: KeyId) -> Result<bool, Damaged> {
+        Ok(self.read_id_row(&IdRef::new(key, self.hasher), |_| ())?.is_some())
+    }
+
     pub fn key_row(&mut self, entity: &Entity, key: KeyId) -> Result<Option<KeyRow>, Damaged> {
         let found = self.sized_key_row(key)?.map(|(row, _)| row);
         Ok(found.filter(|_| self.faults.chance(FaultKind::ForgetId, Some(entity)).is_none()))

@@ -131,7 +131,7 @@ impl Budget {
     /// Issues a permit whether or not there is room, as some sizes are known only once work has started.
     #[inline]
     pub fn issue(&mut self, account: Account, caller: Option<ClientId>, amount: Amount) -> Permit {
-        let permit = Permit { account, caller, amount, is_aside: false };
+        let permit = Permit::new(account, caller, amount);
         self.pool_mut(account.class).charge(&permit);
         permit
     }
@@ -140,30 +140,31 @@ impl Budget {
     #[inline]
     pub fn extend(&mut self, permits: &mut Permits, account: Account, amount: Amount) {
         let more = self.issue(account, None, amount);
-        match permits.iter_mut().find(|permit| permit.account == account) {
-            Some(permit) => permit.amount = permit.amount + amount,
+        match permits.iter_mut().find(|permit| permit.account() == account) {
+            Some(permit) => *permit = Permit::new(account, None, permit.amount() + amount),
             None => permits.push(more),
         }
     }
 
     #[inline]
     pub fn release(&mut self, permits: impl IntoIterator<Item = Permit>) {
-        permits.into_iter().for_each(|it| self.pool_mut(it.account.class).refund(&it));
+        permits.into_iter().for_each(|it| self.pool_mut(it.account().class).refund(&it));
     }
 
     /// Moves a permit to another class.
     pub fn exchange(&mut self, permit: &mut Permit, class: Class) {
-        self.pool_mut(permit.account.class).refund(permit);
-        permit.account.class = class;
+        self.pool_mut(permit.account().class).refund(permit);
+        *permit = Permit::new(class.of(permit.account().owner), permit.caller(), permit.amount());
         self.pool_mut(class).charge(permit);
     }
 
     /// Charges a permit to `owner` alone. A run then counts as one, as only one of its steps is waiting.
     pub fn set_aside(&mut self, permit: &mut Permit, owner: Seal) {
-        let pool = self.pool_mut(permit.account.class);
+        let (Account { class, .. }, Amount { count, bytes }) = (permit.account(), permit.amount());
+        let pool = self.pool_mut(class);
         pool.refund(permit);
-        (permit.account.owner, permit.is_aside) = (owner, true);
-        permit.amount.count = permit.amount.count.min(1);
+        *permit = Permit::new(class.of(owner), None, Amount { count: count.min(1), bytes });
+        permit.is_aside = true;
         pool.charge(permit);
     }
 

@@ -54,9 +54,13 @@ pub struct Amount {
 #[derive(Debug)]
 #[must_use]
 pub struct Permit {
-    pub(super) account: Account,
-    pub(super) caller: Option<ClientId>,
-    pub(super) amount: Amount,
+    // Every invocation has one, so its parts are narrow and lie flat.
+    class: Class,
+    owner: Seal,
+    caller: ClientId,
+    has_caller: bool,
+    count: u32,
+    bytes: u32,
     pub(super) is_aside: bool,
 }
 
@@ -145,12 +149,33 @@ impl Sum for Amount {
 }
 
 impl Permit {
-    pub fn account(&self) -> Account {
-        self.account
+    #[inline]
+    pub(super) fn new(account: Account, caller: Option<ClientId>, amount: Amount) -> Self {
+        let narrow = |measure| u32::try_from(measure).expect("no work is that large");
+        Self {
+            class: account.class,
+            owner: account.owner,
+            caller: caller.unwrap_or(ClientId(0)),
+            has_caller: caller.is_some(),
+            count: narrow(amount.count),
+            bytes: narrow(amount.bytes),
+            is_aside: false,
+        }
     }
 
+    #[inline]
+    pub fn account(&self) -> Account {
+        self.class.of(self.owner)
+    }
+
+    #[inline]
+    pub(super) fn caller(&self) -> Option<ClientId> {
+        self.has_caller.then_some(self.caller)
+    }
+
+    #[inline]
     pub fn amount(&self) -> Amount {
-        self.amount
+        Amount { count: self.count as usize, bytes: self.bytes as usize }
     }
 
     pub fn is_aside(&self) -> bool {

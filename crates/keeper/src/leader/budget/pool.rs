@@ -53,12 +53,12 @@ impl Pool {
 
     #[inline]
     pub fn charge(&mut self, permit: &Permit) {
-        self.update(permit, |held| *held = *held + permit.amount);
+        self.update(permit, |held| *held = *held + permit.amount());
     }
 
     #[inline]
     pub fn refund(&mut self, permit: &Permit) {
-        self.update(permit, |held| *held = *held - permit.amount);
+        self.update(permit, |held| *held = *held - permit.amount());
     }
 
     pub fn close_empty_accounts(&mut self) {
@@ -73,10 +73,10 @@ impl Pool {
 
     #[inline]
     fn update(&mut self, permit: &Permit, change: impl Fn(&mut Amount)) {
-        for held in [&mut self.total, self.accounts.entry(permit.account.owner).or_default()] {
+        for held in [&mut self.total, self.accounts.entry(permit.account().owner).or_default()] {
             change(if permit.is_aside { &mut held.aside } else { &mut held.in_use });
         }
-        if let Some(caller) = permit.caller.filter(|_| !permit.is_aside) {
+        if let Some(caller) = permit.caller() {
             change(self.callers.entry(caller).or_default());
         }
     }

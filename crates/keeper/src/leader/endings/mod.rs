@@ -94,8 +94,8 @@ impl<G: Guessed> Endings<'_, G> {
 
     fn prelude_ended(&mut self, slot: Slot, end: PreludeEnd) {
         match end {
-            PreludeEnd::Recorded { by, build, tape } => {
-                self.queues.finish_prelude(self.env.now.moment, slot, (by, build), tape)
+            PreludeEnd::Recorded(recording) => {
+                self.queues.finish_prelude(self.env.now.moment, slot, recording)
             }
             PreludeEnd::Fatal(incidents) => self.fail(slot, incidents),
             PreludeEnd::Withheld(why) => self.put_off(slot, why.into()),
@@ -106,14 +106,14 @@ impl<G: Guessed> Endings<'_, G> {
         }
     }
 
-    fn run_returned(&mut self, ended: RunEnded) -> Result<(), Damaged> {
+    fn run_returned(&mut self, ended: Box<RunEnded>) -> Result<(), Damaged> {
         let id = RunId::of(ended.ticket);
         // It is unknown if it became void while it was at its crew.
         let Some(run) = self.queues.runs.get_mut(id) else { return Ok(()) };
         if !self.queues.shared.was_current(run.shared, ended.attestors.attempt.number) {
             run.void_from = Some(run.logged);
         }
-        run.back = Some(Box::new(ended));
+        run.back = Some(ended);
         self.settle(id)?;
         self.queues.note_held(id);
         Ok(())

@@ -316,13 +316,14 @@ impl Rig {
                 let by = Member { node: NodeId(2), machine: MachineId(2) };
                 let tape = Tape::blank(self.env.now.wall, [0; 16]);
                 let ticket = Ticket { shard: OFFICE.0, term: OFFICE.1, number: 1 };
-                let ended =
-                    Ended::Prelude(ticket, PreludeEnd::Recorded { by, build: BuildId(1), tape });
+                let recording =
+                    twinrun_scheduler::Recording::Prelude { tape, by, build: BuildId(1) };
+                let ended = Ended::Prelude(ticket, PreludeEnd::Recorded(recording.into()));
                 self.endings().handle(ended).unwrap();
             }
             run => {
                 let ticket = self.runs[usize::from(run.as_bytes()[0] - b'a')].ticket(OFFICE);
-                self.endings().handle(Ended::Run(ended(ticket, object))).unwrap();
+                self.endings().handle(Ended::Run(ended(ticket, object).into())).unwrap();
             }
         }
         self.endings().poll().unwrap();
@@ -349,7 +350,7 @@ impl Rig {
         self.queues
             .dispatch(&self.env, &mut self.budget, &mut self.scheduler, &mut self.state.tables)
             .unwrap();
-        for (id, run) in &self.queues.runs {
+        for (id, run) in self.queues.runs.keys().zip(self.queues.runs.values()) {
             if !self.runs.contains(&id) {
                 let number =
                     |slot: &Slot| number_of(&self.queues.open[*slot].request.decode().subject);

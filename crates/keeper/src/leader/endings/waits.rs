@@ -76,8 +76,9 @@ impl Waits {
             senders.len() - 1
         });
         let line = &mut senders[at].1;
-        let place = line.partition_point(|it| it.guess.position <= guess.position);
-        line.insert(place, Held { guess, deadline, run });
+        // Most come nearly in order.
+        let before = line.iter().rposition(|it| it.guess.position <= guess.position);
+        line.insert(before.map_or(0, |it| it + 1), Held { guess, deadline, run });
     }
 
     /// The held runs whose guess has been proven or withdrawn, or is late.

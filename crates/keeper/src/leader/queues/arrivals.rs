@@ -3,9 +3,10 @@
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::stream::{Batch, Epoch, SendId};
-use twinrun_proto::{Entity, Moment};
+use twinrun_proto::{Entity, Moment, slots};
 use twinrun_shard::rows::Queued;
 
+use super::entities::Named;
 use super::queue::{LONGEST_RUN, WaitingSend};
 use super::{Queues, name_of};
 use crate::leader::arriving::{ArrivingSend, Guesser, Sender};
@@ -20,7 +21,7 @@ impl Queues {
     /// which the batch must be logged at once.
     pub fn add_fresh_send(&mut self, now: Moment, send: ArrivingSend) -> bool {
         // A new shard queues sends before it has the entities that they are for.
-        if !self.layout.owns(&send.to) {
+        if !self.owns_receiver(&send) {
             return false;
         }
         if send.purpose.is_step_of_call() {
@@ -89,8 +90,13 @@ impl Queues {
         }
     }
 
+    #[inline]
+    fn owns_receiver(&self, send: &ArrivingSend) -> bool {
+        self.layout.owns_slot(slots::Slot::of_seal(send.to_hash, self.layout.routes.roots()))
+    }
+
     fn would_run_soon(&self, send: &ArrivingSend) -> bool {
-        let queue = || self.entities.find((&send.to).into());
+        let queue = || self.entities.find(Named(&send.to, send.to_hash));
         !send.sender.is_repair
             // The replicas may park it as they take it.
             && Rerun::if_stale(send.cause).is_none()
@@ -128,9 +134,9 @@ impl Guesser for Queues {
     /// A prelude would ask an outside service on behalf of a send that may never exist.
     fn may_guess(&self, send: &ArrivingSend) -> bool {
         if send.purpose.is_step_of_call() {
-            return self.layout.owns(&send.to);
+            return self.owns_receiver(send);
         }
-        self.layout.owns(&send.to)
+        self.owns_receiver(send)
             && self.would_run_soon(send)
             && !self.preludes.is_expected(|| send.kind())
     }

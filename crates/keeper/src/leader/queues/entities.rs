@@ -6,7 +6,7 @@
 use std::ops::{Index, IndexMut};
 
 use hashbrown::HashTable;
-use twinrun_proto::{Entity, Seal};
+use twinrun_proto::{Entity, Seal, prefetch};
 
 use super::queue::Queue;
 
@@ -83,6 +83,11 @@ impl Entities {
     fn add(&mut self, Named(entity, hash): Named) -> QueueId {
         let Self { queues, idle, by_name, .. } = self;
         let id = idle.pop().unwrap_or(QueueId(queues.len() as u32));
+        // A queue is fetched two turns ahead, and its buffers, which only it leads to, one.
+        if let [.., after_next, next] = idle[..] {
+            prefetch(&queues[after_next.0 as usize]);
+            queues[next.0 as usize].prefetch_buffers();
+        }
         match queues.get_mut(id.0 as usize) {
             Some(queue) => queue.reuse(entity.clone(), hash),
             None => queues.push(Queue::new(entity.clone(), hash)),

@@ -5,7 +5,7 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `open` | Holds each invocation, in a slot by which all the others name it. |
+//! | `open` | Holds each invocation in a `slab`, under a slot by which all the others name it. |
 //! | `suspensions` | Opens those that an earlier leader left suspended. |
 //! | `entities`, `queue` | What waits for each entity, and which of it goes into its next run. |
 //! | `arrivals` | Queues sends, proven or guessed. |
@@ -28,6 +28,7 @@ mod preludes;
 mod queue;
 mod runs;
 mod shared;
+mod slab;
 mod slow;
 mod starting;
 mod suspensions;
@@ -35,7 +36,6 @@ mod suspensions;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use slotmap::SlotMap;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, InvocationId, Moment, ShardId};
@@ -53,6 +53,7 @@ pub use self::queue::RunId;
 use self::queue::WaitingSend;
 pub use self::runs::{Dependency, Remainder, Running};
 use self::shared::SharedTables;
+use self::slab::Slab;
 pub use self::slow::STUCK_CALLS;
 use self::slow::SlowCalls;
 pub use self::suspensions::Suspensions;
@@ -64,7 +65,7 @@ pub struct Queues {
     /// With the policies that this leader follows.
     pub view: Arc<View>,
     pub open: Open,
-    pub runs: SlotMap<RunId, Running>,
+    pub runs: Slab<RunId, Running>,
     pub loans: Loans,
     pub shared: SharedTables,
     entities: Entities,
@@ -104,7 +105,7 @@ impl Queues {
     ) -> Result<Self, Damaged> {
         let mut this = Self {
             open,
-            runs: SlotMap::default(),
+            runs: Slab::default(),
             loans: Loans::default(),
             shared: SharedTables::default(),
             entities: Entities::default(),

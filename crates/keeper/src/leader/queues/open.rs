@@ -6,11 +6,11 @@
 use std::ops::{Index, IndexMut};
 
 use hashbrown::HashTable;
-use slotmap::SlotMap;
 use twinrun_proto::InvocationId;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::outcome::Crew;
 
+use super::slab::Slab;
 use crate::Map;
 use crate::leader::invocation::Invocation;
 
@@ -22,7 +22,7 @@ slotmap::new_key_type! {
 #[derive(Default)]
 pub struct Open {
     /// It also holds the sends that wait in memory for their turn, which are not open yet.
-    slab: SlotMap<Slot, Invocation>,
+    slab: Slab<Slot, Invocation>,
     by_id: HashTable<(InvocationId, Slot)>,
     /// Logged divergences of invocations that are not open.
     pub(super) strikes: Map<InvocationId, Vec<Crew>>,
@@ -44,6 +44,11 @@ impl Open {
 
     pub fn get(&self, slot: Slot) -> Option<&Invocation> {
         self.slab.get(slot)
+    }
+
+    #[inline]
+    pub(super) fn prefetch(&self, slot: Slot) {
+        self.slab.prefetch(slot);
     }
 
     /// Of the open ones, in no special order.

@@ -4,11 +4,13 @@
 //! follows one such link for the whole batch, so that its cache misses overlap.
 
 use smallvec::SmallVec;
-use twinrun_proto::{InvocationId, prefetch};
+use twinrun_proto::{InvocationId, prefetch, prefetch_shared};
+use twinrun_scheduler::Ticket;
 
 use super::entities::QueueId;
 use super::queue::{Queue, WaitingSend};
 use super::{Queues, RunId, Slot};
+use crate::leader::invocation::Invocation;
 
 /// In a larger batch, the last would push the first out of the cache again.
 const MOST_PREFETCHED: usize = 256;
@@ -25,40 +27,52 @@ impl Queues {
                 WaitingSend::Open(_) | WaitingSend::Stored(..) => None,
             }));
         }
-        self.prefetch_invocations(&slots);
+        self.fetch(&slots).for_each(|invocation| invocation.request.prefetch());
     }
 
     /// For runs that are about to end.
-    pub fn prefetch_runs(&self, ids: impl Iterator<Item = RunId> + Clone) {
-        let runs = ids.take(MOST_PREFETCHED).filter_map(|id| self.runs.get(id));
-        runs.clone().for_each(prefetch);
+    pub fn prefetch_runs(&self, ids: impl Iterator<Item = RunId>) {
+        let ids: SmallVec<[_; MOST_PREFETCHED]> = ids.take(MOST_PREFETCHED).collect();
+        ids.iter().for_each(|id| self.runs.prefetch(*id));
+        let runs = ids.iter().filter_map(|id| self.runs.get(*id));
         let mut slots = Batch::default();
         for run in runs.clone() {
             prefetch(&self.entities[run.queue]);
             run.back.as_deref().into_iter().for_each(prefetch);
-            slots.add(run.steps.iter().skip(run.logged).copied());
+            slots.add(run.steps[run.logged..].iter().copied());
         }
-        self.prefetch_invocations(&slots);
+        self.fetch(&slots).for_each(|invocation| invocation.request.prefetch());
         for run in runs {
-            let agreed = run.back.iter().flat_map(|back| &back.agreed).skip(run.logged);
-            agreed.take(MOST_PREFETCHED).for_each(|step| prefetch(&step.outcome[..]));
+            let Some(back) = &run.back else { continue };
+            let agreed = back.agreed.iter().skip(run.logged).take(MOST_PREFETCHED);
+            agreed.for_each(|step| prefetch(&step.outcome[..]));
         }
     }
 
-    /// For invocations that are about to be closed.
+    /// For invocations whose preludes have ended.
+    pub fn prefetch_preludes(&self, tickets: impl Iterator<Item = Ticket>) {
+        let mut slots = Batch::default();
+        slots.add(tickets.filter_map(|it| self.preludes.running.get(&it.number)).map(|it| it.0));
+        self.fetch(&slots).for_each(|invocation| invocation.request.prefetch());
+    }
+
+    /// For invocations that are about to be closed, and so freed.
     pub fn prefetch_open(&self, ids: impl Iterator<Item = InvocationId>) {
         let mut slots = Batch::default();
         slots.add(ids.filter_map(|id| self.open.find(id)));
-        self.prefetch_invocations(&slots);
+        let invocations = self.fetch(&slots);
+        for invocation in invocations.clone() {
+            invocation.request.prefetch_head();
+            invocation.prelude.iter().for_each(|it| prefetch_shared(it, size_of_val(&**it)));
+        }
+        for prelude in invocations.filter_map(|it| it.prelude.as_deref()) {
+            prefetch(&prelude.tape().events[..]);
+        }
     }
 
-    fn prefetch_invocations(&self, Batch(slots): &Batch) {
-        let invocations = slots.iter().filter_map(|slot| self.open.get(*slot));
-        invocations.clone().for_each(prefetch);
-        for invocation in invocations {
-            invocation.request.prefetch();
-            invocation.prelude.as_deref().into_iter().for_each(prefetch);
-        }
+    fn fetch(&self, Batch(slots): &Batch) -> impl Iterator<Item = &Invocation> + Clone {
+        slots.iter().for_each(|slot| self.open.prefetch(*slot));
+        slots.iter().filter_map(|slot| self.open.get(*slot))
     }
 }
 

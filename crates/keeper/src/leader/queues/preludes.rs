@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
-use twinrun_proto::disk::Damaged;
-use twinrun_proto::outcome::Member;
-use twinrun_proto::tape::Tape;
+use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::view::View;
-use twinrun_proto::{BuildId, InvocationId, Moment, Name, Seal, ShardId};
+use twinrun_proto::{InvocationId, Moment, Name, Seal, ShardId};
 use twinrun_scheduler::{Prelude, Recording, Scheduler, Ticket};
-use twinrun_shard::Tables;
+use twinrun_shard::{Tables, WARM_KEYS};
 
 use super::open::Open;
 use super::{Queues, Slot};
@@ -157,7 +155,13 @@ impl Queues {
         scheduler: &mut Scheduler,
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
-        for slot in std::mem::take(&mut self.preludes.expected) {
+        let expected = std::mem::take(&mut self.preludes.expected);
+        for (at, &slot) in expected.iter().enumerate() {
+            if at % WARM_KEYS == 0 {
+                let next =
+                    expected[at..].iter().take(WARM_KEYS).filter_map(|it| self.open.get(*it));
+                tables.warm(Table::State, next.map(|it| it.request.entity().as_str().as_bytes()));
+            }
             if self.open.get(slot).is_none() || !self.has_state_for_prelude(slot, tables) {
                 continue;
             }
@@ -184,23 +188,17 @@ impl Queues {
         self.preludes.kinds.insert(self.open[slot].request.kind());
     }
 
-    pub fn finish_prelude(
-        &mut self,
-        now: Moment,
-        slot: Slot,
-        (by, build): (Member, BuildId),
-        tape: Tape,
-    ) {
+    pub fn finish_prelude(&mut self, now: Moment, slot: Slot, recording: Arc<Recording>) {
         let invocation = &mut self.open[slot];
         invocation.queued = now;
         if invocation.past().casualties > 0 {
             // It has survived its probe, so what took down the worker was not its prelude.
             invocation.rare().past.casualties = 0;
         }
-        if tape.events.is_empty() {
+        if recording.tape().events.is_empty() {
             self.preludes.kinds.remove(&invocation.request.kind());
         }
-        invocation.prelude = Some(Arc::new(Recording::Prelude { tape, by, build }));
+        invocation.prelude = Some(recording);
         self.come_back(slot);
     }
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use smallvec::SmallVec;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::stream::SendId;
-use twinrun_proto::{Entity, Moment, Seal, limits};
+use twinrun_proto::{Entity, Moment, Seal, limits, prefetch_at};
 use twinrun_scheduler::TrialSide;
 
 use super::Slot;
@@ -147,9 +147,17 @@ impl Queue {
     pub fn reuse(&mut self, entity: Entity, hash: Seal) {
         (self.entity, self.hash) = (entity, hash);
         (self.stride, self.state_bytes, self.sends_go_first) = (LONGEST_RUN, 0, false);
-        self.running.shrink_to_fit();
-        self.calls.shrink_to(KEPT_CAPACITY);
-        self.sends.shrink_to(KEPT_CAPACITY);
+        if self.running.spilled()
+            || self.calls.capacity().max(self.sends.capacity()) > KEPT_CAPACITY
+        {
+            (self.running, self.calls, self.sends) = Default::default();
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_buffers(&self) {
+        prefetch_at(self.calls.as_slices().0.as_ptr().cast(), 1);
+        prefetch_at(self.sends.as_slices().0.as_ptr().cast(), 1);
     }
 
     /// Nothing waits or runs, and no list names it.
@@ -221,7 +229,11 @@ impl Queue {
     /// Calls for the other side of a trial are passed over, and so begin the next run. To stop at the
     /// first would leave a busy entity with runs of a few calls each. So are those whose payloads
     /// must wait, or a flood of them would hold up the entity's payments.
+    #[inline]
     fn take_calls(&mut self, steps: &mut Steps, most: usize, open: &mut impl Opener) {
+        if self.calls.is_empty() {
+            return;
+        }
         let mut passed = Vec::new();
         while steps.slots.len() < most
             && passed.len() < LONGEST_RUN
@@ -242,12 +254,16 @@ impl Queue {
     }
 
     /// Takes sends from the front, but none that is behind an absent one of the same sender.
+    #[inline]
     fn take_sends(
         &mut self,
         steps: &mut Steps,
         most: usize,
         open: &mut impl Opener,
     ) -> Result<(), Damaged> {
+        if self.sends.is_empty() {
+            return Ok(());
+        }
         let (mut passed, mut blocked) = (Vec::new(), Set::default());
         // The senders of sends that lack room. No later send of theirs is opened or set aside as
         // paused, since either could put it ahead.
@@ -343,6 +359,7 @@ impl Steps {
     }
 
     /// Returns false if the invocation cannot share this run.
+    #[inline]
     fn add(&mut self, slot: Slot, invocation: &Invocation) -> bool {
         let is_alone = invocation.runs_alone();
         let differs = is_alone || invocation.past().casualties != self.casualties;

@@ -19,7 +19,7 @@ use twinrun_scheduler::{RunEnded, Scheduler, Stop, Ticket};
 use super::entities::QueueId;
 use super::queue::{LONGEST_RUN, RunId, Slots};
 use super::{Queues, Slot};
-use crate::leader::budget::{Amount, Budget, Class, LARGE_BYTES, Permit, Permits};
+use crate::leader::budget::{Amount, Budget, LARGE_BYTES, Permit, Permits};
 use crate::leader::invocation::Stage;
 
 /// Enough for one run in each flush of two round trips.
@@ -215,18 +215,6 @@ impl Queues {
             self.entities.list_as_ready(id);
         }
         next
-    }
-
-    /// How much of a class an entity's runs hold.
-    #[inline]
-    pub(super) fn held_by(&self, id: QueueId, class: Class) -> Amount {
-        self.permits_of(id, class).map(Permit::amount).sum()
-    }
-
-    #[inline]
-    pub(super) fn permits_of(&self, id: QueueId, class: Class) -> impl Iterator<Item = &Permit> {
-        let permits = self.entities[id].running.iter().flat_map(|run| &self.runs[*run].permits);
-        permits.filter(move |it| it.account().class == class)
     }
 
     /// `None` if the entity's next run must wait.

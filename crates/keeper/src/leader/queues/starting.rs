@@ -165,9 +165,17 @@ impl Queues {
         if hold.is_none() && !self.may_run_beside_loans(env, id) {
             return Ok(());
         }
-        let held = [Class::DirectSend, Class::BackgroundSend].map(|it| self.held_by(id, it));
-        let earlier = self.permits_of(id, Class::Payload);
-        let payloads = earlier.map(|it| (it.account(), it.amount())).collect();
+        let (mut held, mut payloads) = ([Amount::NONE; 2], Vec::new());
+        for run in &self.entities[id].running {
+            for permit in &self.runs[*run].permits {
+                match permit.account().class {
+                    Class::DirectSend => held[0] = held[0] + permit.amount(),
+                    Class::BackgroundSend => held[1] = held[1] + permit.amount(),
+                    Class::Payload => payloads.push((permit.account(), permit.amount())),
+                    _ => {}
+                }
+            }
+        }
         let Self { open, preludes, entities, view, .. } = self;
         let queue = &mut entities[id];
 
@@ -197,7 +205,7 @@ impl Queues {
             }),
         };
         let Opening { permits, lacking, .. } = opener;
-        lacking.into_iter().for_each(|account| get_in_line(&mut self.lines, account, (id, queue)));
+        lacking.iter().for_each(|account| get_in_line(&mut self.lines, *account, (id, queue)));
         self.paused_calls.extend(paused_calls.iter().map(|call| self.open[*call].request.id()));
         if needs_search {
             self.searches.insert((queue.search_at, queue.entity.clone()));
