@@ -17,6 +17,7 @@ use twinrun_proto::effect::{ClaimReport, Fate, Unsent};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
 use super::threads::spawn_thread;
+use super::turns::count_effect;
 use crate::service::{Call, ClaimCheck, Failure, Services};
 
 /// The time for which a sender listens for a late answer is counted in steps of this length.
@@ -129,8 +130,9 @@ impl Effects {
 
 impl EffectSender {
     async fn deliver(self: Arc<Self>, permit: Permit) {
-        let (token, key) = (permit.token(), permit.key());
+        let (token, key, began) = (permit.token(), permit.key(), Instant::now());
         let report = ClaimReport::new(token, key, self.send(permit).await);
+        count_effect(began.into());
         self.update(|claims| claims.finish(report));
     }
 
