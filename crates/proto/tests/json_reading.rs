@@ -101,6 +101,14 @@ fn numbers_and_strings_of_every_length_are_read_alike_at_the_end_of_a_text() {
 }
 
 #[test]
+fn a_long_string_is_read_alike_wherever_it_has_what() {
+    let text = format!(r#"["{}","y"]"#, "x".repeat(150));
+    for (at, piece) in (0..text.len()).flat_map(|at| PIECES.map(|piece| (at, piece))) {
+        assert_same::<Vec<String>>(&edited(&text, at, 1, piece));
+    }
+}
+
+#[test]
 fn nesting_has_one_limit_whichever_reader_is_how_deep() {
     for (structs, lists) in
         (0..135).flat_map(|it| [126, 127, 128].map(|all| (it, all - it.min(all))))

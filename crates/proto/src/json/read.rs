@@ -15,6 +15,8 @@ const WORD: usize = size_of::<u64>();
 /// `serde_json` refuses to nest this deep. A text with fewer opening brackets cannot, so neither
 /// reader needs to know how deep the other is.
 const TOO_DEEP: usize = 128;
+/// The rest of a string is searched with vectors, which take longer to start.
+const LONG_STRING: usize = 8 * WORD;
 
 type Name = &'static str;
 
@@ -31,6 +33,13 @@ pub(super) fn read<'de, S: DeserializeSeed<'de>>(seed: S, text: &'de str) -> Opt
 
 fn may_nest_too_deep(text: &str) -> bool {
     memchr::memchr2_iter(b'[', b'{', text.as_bytes()).nth(TOO_DEEP - 1).is_some()
+}
+
+/// How many bytes come before a quote or an escape, unless one of them is a control character.
+#[inline(never)]
+fn plain_bytes(text: &[u8]) -> Option<usize> {
+    let length = memchr::memchr2(b'"', b'\\', text)?;
+    text[..length].iter().fold(true, |plain, byte| plain & (*byte >= b' ')).then_some(length)
 }
 
 struct Reader<'de> {
@@ -104,6 +113,9 @@ impl<'de> Reader<'de> {
             let plain = unmarked(quote | backslash | below(word, b' '));
             end += plain;
             if plain < WORD {
+                break;
+            } else if end - start >= LONG_STRING {
+                end += plain_bytes(&self.text.as_bytes()[end..])?;
                 break;
             }
         }
