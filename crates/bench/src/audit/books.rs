@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicBool, AtomicI64};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use twinrun_client::proto::prefetch;
 
 use super::payouts::{Payout, Told};
 use crate::reply::Reply;
@@ -62,14 +61,6 @@ impl Books {
     pub fn touch(&self, account: Account) -> bool {
         let touched = &self.touched[account as usize];
         !touched.load(Relaxed) && !touched.swap(true, Relaxed)
-    }
-
-    /// Asks for the memory that [`Self::record`] will need, which is seldom in the cache.
-    pub fn prefetch(&self, operation: &Operation) {
-        for account in operation.accounts() {
-            prefetch(&self.touched[account as usize]);
-            prefetch(&self.moved[account as usize]);
-        }
     }
 
     pub fn record(&self, operation: &Operation, reply: &Reply) {

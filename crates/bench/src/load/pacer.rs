@@ -114,7 +114,6 @@ impl Pacer {
             });
             return Ok(());
         }
-        self.books.prefetch(&operation);
         let entity = self.books.accounts.entity(operation.account);
         if self.client.would_refuse(&entity) {
             return Err(Reply::Overloaded);
