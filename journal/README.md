@@ -155,3 +155,5 @@ Each file is named after its symptom.
 - [The worker process](design/worker-process.md)
 - [What a worker spends](design/worker-speed.md)
 - [What workers cost on a beat](design/workers-on-a-beat.md)
+- [A cheaper copy, and why it is not run in stages](design/copies-in-place.md)
+- [One layer of runtime calls for every language](design/runtime-by-name.md)
