@@ -274,7 +274,7 @@ impl Layer {
     fn store(&self, end: Number, store: &mut dyn Store) {
         for changes in self.changes.chunks(WARMED_CHANGES) {
             let changes = changes.iter().filter(|change| change.replaced_by >= end);
-            for table in [Table::State, Table::Ids] {
+            for table in [Table::Ids, Table::DatedIds, Table::State] {
                 let (mut hashes, mut count) = ([0; WARMED_CHANGES], 0);
                 for change in changes.clone().filter(|change| change.table == table) {
                     (hashes[count], count) = (change.hash, count + 1);

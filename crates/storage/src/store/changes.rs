@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use twinrun_proto::disk::{Damaged, Hasher, Key};
 
 use super::ordered::Change;
+use super::probe_hint::ProbeHint;
 use super::row::{self, Decoded};
 
 const CHUNK_BYTES: usize = if cfg!(test) { 512 } else { 64 << 10 };
@@ -31,6 +32,8 @@ pub struct Changes {
     latest: Option<HashTable<Slot>>,
     /// The same, for an ordered table.
     by_key: Option<BTreeMap<SmallVec<[u8; 32]>, RowOffset>>,
+    /// For `latest`.
+    hint: ProbeHint,
     rows: usize,
     /// Of the keys as they were written, so that one that is damaged in memory is never saved.
     hash_sum: u64,
@@ -98,7 +101,7 @@ impl Changes {
             let (short_hash, place) = (key.hash as u32, RowOffset::new(last, offset));
             let rehash = |slot: &Slot| widen(slot.short_hash);
             let entry = latest.entry(widen(short_hash), |it| it.holds(key, &self.chunks), rehash);
-            entry.insert(Slot { short_hash, place });
+            self.hint = ProbeHint::of(&entry.insert(Slot { short_hash, place }));
         } else if let Some(by_key) = &mut self.by_key {
             by_key.insert(SmallVec::from_slice(key.bytes), RowOffset::new(last, offset));
             self.bytes += ORDERING_BYTES - SORTING_BYTES;
@@ -131,7 +134,7 @@ impl Changes {
     pub fn warm(&self, hashes: &[u64]) {
         let Some(latest) = &self.latest else { return };
         for &hash in hashes {
-            black_box(latest.find(widen(hash as u32), |_| true));
+            self.hint.prefetch(latest, widen(hash as u32));
         }
     }
 

@@ -27,6 +27,7 @@ mod merger;
 mod ordered;
 mod output;
 mod page;
+mod probe_hint;
 mod recycler;
 mod rewrite;
 mod row;

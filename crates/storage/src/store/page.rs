@@ -10,6 +10,7 @@ use hashbrown::HashTable;
 use twinrun_proto::disk::{Hasher, Key};
 use twinrun_proto::prefetch_at;
 
+use super::probe_hint::ProbeHint;
 use super::row::{self, Decoded};
 
 /// Longer values get an allocation of their own, so that repacking a page never copies much.
@@ -73,6 +74,8 @@ pub struct Page {
     /// Each row's offset in `packed`.
     slots: HashTable<u32>,
     packed: Vec<u8>,
+    /// For `slots`.
+    hint: ProbeHint,
     /// Bytes of `packed` that belong to no row.
     garbage: usize,
     /// By size, the first free cell. Each starts with the offset of the next.
@@ -110,6 +113,11 @@ impl Page {
     pub fn mark_used(&mut self, key: Key) -> bool {
         let slot = self.slots.find_mut(slot_hash(key.hash), holds(&self.packed, key));
         slot.map(|slot| *slot |= USED).is_some()
+    }
+
+    #[inline]
+    pub fn prefetch_slot(&self, hash: u64) {
+        self.hint.prefetch(&self.slots, slot_hash(hash));
     }
 
     /// The first slot that a search for `hash` would try.
@@ -195,7 +203,8 @@ impl Page {
             }
         };
         let rehash = |&slot: &u32| slot_hash(hasher.key(decode(&self.packed, slot).key).hash);
-        self.slots.insert_unique(slot_hash(key.hash), slot | marks.bits(), rehash);
+        let entry = self.slots.insert_unique(slot_hash(key.hash), slot | marks.bits(), rehash);
+        self.hint = ProbeHint::of(&entry);
     }
 
     /// Returns the length of the value.

@@ -13,8 +13,6 @@ use super::page::{Marks, Page};
 const PAGE_ROWS_MAX: usize = if cfg!(test) { 14 } else { 1792 };
 /// If hashes pile up, pages grow past their limit rather than the directory past this.
 const DIRECTORY_SLOTS_PER_PAGE_MAX: usize = 64;
-/// About as many cache misses as a core overlaps.
-const WARMED_TOGETHER: usize = 32;
 
 /// A row's slot, its lengths and the rest of its cell, on average.
 const OVERHEAD_BYTES: u64 = 16;
@@ -109,18 +107,10 @@ impl RowMap {
     /// Finding a row takes a chain of cache misses. This follows all the chains a link at a time,
     /// so that the misses overlap.
     pub fn warm(&self, hashes: &[u64]) {
-        for hashes in hashes.chunks(WARMED_TOGETHER) {
-            let mut chains = [(&self.pages[0], None); WARMED_TOGETHER];
-            let chains = &mut chains[..hashes.len()];
-            for ((page, _), &hash) in chains.iter_mut().zip(hashes) {
-                *page = &self.pages[self.page(hash)];
-            }
-            for ((page, slot), &hash) in chains.iter_mut().zip(hashes) {
-                *slot = page.likely_slot(hash);
-            }
-            for (page, slot) in chains {
-                slot.inspect(|&&slot| page.warm(slot));
-            }
+        let pages = || hashes.iter().map(|hash| (&self.pages[self.page(*hash)], *hash));
+        pages().for_each(|(page, hash)| page.prefetch_slot(hash));
+        for (page, hash) in pages() {
+            page.likely_slot(hash).inspect(|slot| page.warm(**slot));
         }
     }
 
