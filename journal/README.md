@@ -109,6 +109,7 @@ Each file is named after its symptom.
 - [The measurements of release 0.2](design/release-0.2-figures.md)
 - [The measurements of release 0.1](design/release-figures.md)
 - [Applying an entry where it lies](design/replica-cost.md)
+- [Trying to halve what an entry costs](design/cheaper-entries.md)
 - [A vote belongs to a process, and membership is logged](design/replication.md)
 - [A request is serialized once, and a model is read back](design/requests-are-serialized-once.md)
 - [A restore says whether it replaces its cluster or copies it](design/restore-kinds.md)

@@ -24,7 +24,7 @@ With a version for each, every one would need its own gate, fixtures and upgrade
 | --- | --- | --- | --- |
 | The cures of the losses | | Steps of the existing families | `#` `$` `%` `&` `(` `)` `-` `.` |
 | Five replicas | A proof has as many verdicts as its quorum, and each seals that number if it is over two. So a proof of three replicas means what it did. | Changes of seats are the log's own, and no items | `*` `,` |
-| Cheaper entries | The chained digest covers the entry, its void items and the rows. Answers leave it, and stay under each entry's verdict. | One item for a batch of credits that combine | `5` `:` `;` |
+| Cheaper entries | Nothing. Answers [stay in the chained digest](cheaper-entries.md#why-no-format-changed). | One item for a batch of credits that combine | `5` `:` `;` |
 | Cold rows | A verdict does not depend on what a replica has cached. | The quota for stored sends is a field of the policies. | Distant timers and index entries share [one new ordered table](cold-rows.md), with the first bytes `t`, `l` and `i`. Each store derives its own list of names. `?` `@` `\|` in the book |
 | Shared data | An attestation covers the versions of the shared states that it read. | One family, `Item::Shared` | `m` `n` `s` `^` `_` |
 | Indexes | An outcome carries its index entries, so that the copies attest them. | One family, `Item::Index`, for lookups and completeness | `[` `]` |
