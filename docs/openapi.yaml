@@ -1156,7 +1156,7 @@ components:
           type: string
           enum: [flip_read, flip_write, flip_call, wrong_result, flip_effect, flip_outcome, flip_late,
                  stall, flip_state, stale_state, forget_id, flip_entry, false_match, flip_reply, misjudge_log,
-                 slow_disk, failed_sync, clock_skew, cut]
+                 slow_disk, failed_sync, clock_skew, cut, flip_shared]
         rate: {type: number, minimum: 0, maximum: 1, default: 1}
         count: *count
         entity: *text

@@ -124,6 +124,7 @@ Each file is named after its symptom.
 - [The first pass of the fault scenarios](design/scenarios.md)
 - [Closing the gaps in the replicas' check of order](design/send-order-gaps.md)
 - [Finding several bad workers at once](design/several-bad-workers.md)
+- [Shared data](design/shared-data.md)
 - [Simulation, and the checks behind it](design/simulation.md)
 - [One simulation in which everything meets](design/one-simulation.md)
 - [Splitting by a fork](design/splits-by-fork.md)

@@ -140,6 +140,12 @@ impl Bench {
         if bench.options.workload.mix.is_atomic() {
             ledger::close(&bench.client, &bench.books.accounts).await?;
         }
+        if let Some(merchant) = bench.options.workload.changing_merchant() {
+            let Books { accounts, closings, .. } = &*bench.books;
+            ledger::set_status(&bench.client, &accounts.name(accounts.closed()), true).await?;
+            closings.merchant.get_or_init(|| merchant);
+            bench.set_status(false).await?;
+        }
         Ok(bench)
     }
 
@@ -204,9 +210,11 @@ impl Bench {
         };
         let meter = self.site.meter()?;
         let metering = meter.measure(stage.zero(), schedule.rates.len());
-        let (ran, usage) =
-            showing(status, async { tokio::join!(try_join_all(running), metering) }).await;
+        let all =
+            async { tokio::join!(try_join_all(running), metering, self.close_and_open(stage)) };
+        let (ran, usage, changed) = showing(status, all).await;
         ran?;
+        changed?;
         let mut tally = Tally::new(schedule, watch.clone());
         pacers.iter().for_each(|pacer| tally.merge(&pacer.tally.lock()));
         Ok(Measured { schedule: schedule.clone(), tally, usage })
@@ -222,6 +230,30 @@ impl Bench {
 
     pub async fn audit(&self) -> Audit {
         self.auditor().audit().await
+    }
+
+    /// Changes one merchant's status in each second of a stage, and leaves it open.
+    async fn close_and_open(&self, Stage { schedule, start, .. }: &Stage) -> anyhow::Result<()> {
+        if self.books.closings.merchant.get().is_none() {
+            return Ok(());
+        }
+        for second in 0..schedule.warmup + schedule.rates.len() as u32 {
+            let halfway = Duration::from_secs(second.into()) + Duration::from_millis(500);
+            tokio::time::sleep_until((*start + halfway).into()).await;
+            self.set_status(second % 2 == 0).await?;
+        }
+        self.set_status(false).await
+    }
+
+    /// Only the first of several generators does this.
+    async fn set_status(&self, is_closed: bool) -> anyhow::Result<()> {
+        let Books { accounts, closings, .. } = &*self.books;
+        if let Some(merchant) = closings.merchant.get().filter(|_| self.options.part.index() == 0) {
+            closings.note_sent(is_closed, Instant::now());
+            ledger::set_status(&self.client, &accounts.name(*merchant), is_closed).await?;
+            closings.note_answered(Instant::now());
+        }
+        Ok(())
     }
 
     async fn fund(&self) -> anyhow::Result<()> {

@@ -32,7 +32,6 @@ pub trait State: Serialize + DeserializeOwned + PartialEq + Default + 'static {
 
     /// Lets any handler read entities of this type with [`Context::shared`](crate::Context::shared).
     /// Every shard and worker keeps a copy of them all, so it suits data that is small and seldom changes.
-    #[doc(hidden)]
     const SHARED: bool = false;
 
     /// Reads state that was written under the earlier schema `from`. Nothing checks what an

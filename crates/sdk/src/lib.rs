@@ -31,5 +31,9 @@ struct Deletion;
 struct Builds;
 
 #[cfg(doctest)]
+#[doc = include_str!("../../../docs/guide/shared-data.md")]
+struct SharedData;
+
+#[cfg(doctest)]
 #[doc = include_str!("../../../docs/guide/handlers.md")]
 struct HandlersPage;

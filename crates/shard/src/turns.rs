@@ -28,7 +28,7 @@ use crate::entry::Attestors;
 use crate::in_place::{CommitRef, Committed, SubjectRef, TurnRef};
 use crate::output::{AnyStatement, Offspring, SendNote};
 use crate::rows::{DelegationKey, KeyRow, decode};
-use crate::sends::{Inbox, Outbox, Received, Timers, refusal, timers};
+use crate::sends::{Inbox, Outbox, Received, Timers, refusal, sends_of, timers};
 use crate::tables::State;
 use crate::{deletion, history, shared};
 
@@ -353,7 +353,14 @@ impl<'e> Turns<'_, 'e> {
                         && admitted.suspended().is_none()) =>
             {
                 let copies = attestors.crew.iter().map(|member| member.node).collect();
-                let end = End::Committed { result, version, copies, sends: SmallVec::new() };
+                // The deletion that came first may still be spreading.
+                let sends = match !admitted.subject.is_query()
+                    && self.cx.tables.is_shared(admitted.subject.entity.name)?
+                {
+                    true => shared::await_spread(self.cx, self.outbox)?.into(),
+                    false => SmallVec::new(),
+                };
+                let end = End::Committed { result, version, copies, sends };
                 Ok(self.conclude_unwritten(admitted, end, Vec::new())?)
             }
             // A void item deposes its leader, so every ending that a query's caller can cause is above.
@@ -411,7 +418,9 @@ impl<'e> Turns<'_, 'e> {
         if let Some(send) = &admitted.send {
             return self.inbox.end_rejected(self.cx, self.outbox, send, &conclusion);
         }
-        let (id, sends) = (admitted.subject.id.id, Sends::Committed);
+        let is_pending = sends_of(&conclusion).next().is_some();
+        let sends = if is_pending { Sends::Pending } else { Sends::Committed };
+        let id = admitted.subject.id.id;
         if !admitted.subject.is_query() {
             let of = (&admitted.entity(), admitted.subject.id.key_id());
             let suspended = admitted.suspended().map(|it| HandlerId::of(&it.request.handler));

@@ -12,6 +12,7 @@
 //! | [`harmful`] | fail, or take their worker down with them |
 //! | [`lossy`] | store what would not read back, and must be refused |
 //! | [`personal`] | belong to the type `person`, which can be deleted |
+//! | [`priced`] | belong to the shared type `price`, and to the type `tag`, which reads it |
 //! | [`reminding`] | belong to the type `calendar`, and cancel its timers |
 //! | [`routed`] | belong to the type `pouch`, and pass coins on in every way |
 //! | [`sending`] | make many sends |
@@ -28,6 +29,7 @@ pub mod harmful;
 pub mod lossy;
 mod notice;
 pub mod personal;
+pub mod priced;
 pub mod reminding;
 pub mod routed;
 pub mod sending;
@@ -61,6 +63,7 @@ pub fn add_to(app: App) -> App {
     let app = standing::add_to(app);
     let app = closing::add_to(app);
     let app = routed::add_to(app);
+    let app = priced::add_to(app);
     calling::add_to(sending::add_to(lossy::add_to(personal::add_to(reminding::add_to(app)))))
         .public("trespass", trespassing::trespass)
         .public("medley", sound::medley)

@@ -2,6 +2,7 @@
 
 mod account;
 mod authorize;
+mod checkout;
 mod cost;
 mod pay;
 mod payout;
@@ -12,13 +13,14 @@ use std::time::Duration;
 
 pub use account::{Account, Amount, Balance, Change, Close, Posting, Refusal};
 pub use authorize::{Authorization, Authorize, Currency, Score};
+pub use checkout::{MerchantStatus, UNCLAIMED};
 pub use pay::{FeeAccount, Purchase};
 pub use payout::{BankPayout, PaidOut, Payout, PayoutStatus};
 pub use sweep::Sweep;
 pub use transfer::{Split, Transfer};
 use twinrun_sdk::App;
 
-/// The handlers of the entity type `account`. They use the services `risk` and `bank`.
+/// The handlers of accounts, fee accounts and merchants' statuses. They use the services `risk` and `bank`.
 pub fn app() -> App {
     app_with_cost(Duration::ZERO, 1)
 }
@@ -35,6 +37,8 @@ pub fn app_with_cost(time: Duration, one_in: u64) -> App {
         .public_with_schema("split", transfer::split)
         .public_with_schema("pay", pay::pay)
         .public_with_schema("purchase", pay::purchase)
+        .public_with_schema("checkout", checkout::checkout)
+        .public_with_schema("set_status", checkout::set_status)
         .public_with_schema("authorize", move |cx, body| authorize::authorize(cx, body, cost))
         .public_with_schema("payout", move |cx, body| payout::payout(cx, body, cost))
         .public_with_schema("payout_now", payout::payout_now)
@@ -45,6 +49,7 @@ pub fn app_with_cost(time: Duration, one_in: u64) -> App {
         .internal("probe", sweep::probe)
         .posting("surrender", sweep::surrender)
         .posting("collect", pay::collect)
+        .posting("take_sale", checkout::take_sale)
         .bounce("refund", transfer::refund)
         .outcome("payout_settled", payout::payout_settled)
         .repair("payout_orphaned", payout::payout_orphaned)

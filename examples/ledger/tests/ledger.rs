@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use twinrun_ledger::{Account, Amount, app, app_with_cost};
+use twinrun_ledger::{Account, Amount, FeeAccount, UNCLAIMED, app, app_with_cost};
 use twinrun_sdk::http::{HttpRequest, HttpResponse};
 use twinrun_sdk::testing::{BouncedSend, Fault, FaultKind, Rejection, Reply, TestKit, Value, json};
 use twinrun_sdk::{MINUTE, SECOND};
@@ -403,4 +403,29 @@ fn a_sweep_takes_nothing_from_an_account_that_is_not_deleted() {
         assert_eq!(answer, Err(Rejection::Declined("not_deleted".into())));
     }
     assert_eq!(balances(&kit, ["alice", "bob"]), [100, 0]);
+}
+
+#[test]
+fn a_merchant_that_closes_declines_checkouts_and_loses_none_that_comes_late() {
+    let mut kit = funded(3);
+    let checkout = |kit: &mut TestKit| {
+        let purchase = json!({"merchant": "shop", "amount": 10, "fee_account": "house", "fee": 1});
+        kit.invoke(ALICE, "checkout", purchase)
+    };
+    let set_closed = |kit: &mut TestKit, closed| {
+        kit.invoke("merchant_status/shop", "set_status", json!({"closed": closed})).unwrap()
+    };
+    assert_eq!(checkout(&mut kit), Ok(json!({"balance": 89})));
+    set_closed(&mut kit, true);
+    assert_eq!(checkout(&mut kit), Err(Rejection::Declined("account_closed".into())));
+    kit.invoke("account/shop", "withdraw", json!({"amount": 10})).unwrap();
+    kit.invoke("account/shop", "close", json!({})).unwrap();
+
+    // In the kit a posting is never late, so this checkout stands for one that read the status before.
+    set_closed(&mut kit, false);
+    checkout(&mut kit).unwrap();
+    assert_eq!(balances(&kit, ["alice", "shop"]), [78, 0]);
+    assert_eq!(["house", UNCLAIMED].map(|key| kit.state::<FeeAccount>(key).balance), [2, 10]);
+    let passed_on = json!({"reason": "account_closed", "unclaimed": 10});
+    assert_eq!(kit.events::<Account>("shop").last(), Some(&passed_on));
 }

@@ -13,6 +13,7 @@ pub enum Mix {
     Atomic,
     AtomicHotPayer,
     AtomicCalledFee,
+    AtomicShared,
 }
 
 pub struct Operation {
@@ -88,5 +89,6 @@ fn payment(mix: Mix, merchant: u64, amount: u64) -> (&'static str, String) {
         return ("pay", format!(r#"{{"legs":[{},{}]}}"#, leg(amount, merchant), leg(3, HOUSE)));
     }
     let fee = r#""fee":3,"fee_account":"house""#;
-    ("purchase", format!(r#"{{"amount":{amount},{fee},"merchant":"acct-{merchant}"}}"#))
+    let handler = if mix == Mix::AtomicShared { "checkout" } else { "purchase" };
+    (handler, format!(r#"{{"amount":{amount},{fee},"merchant":"acct-{merchant}"}}"#))
 }

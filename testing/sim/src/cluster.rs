@@ -291,6 +291,7 @@ impl Cluster {
                     self.continue_order((**step).clone(), &finished.result);
                 }
                 self.record.note(self.world.now, finished);
+                self.read_revised_tariff();
             }
         }
     }

@@ -32,6 +32,8 @@ pub enum Feature {
     ColdStates,
     /// The shards begin with five replicas or grow to them, and may change their size again. Two keepers fail at once.
     FiveReplicas,
+    /// Shared data, which goes on being written and read through disasters.
+    Tariffs,
 }
 
 impl Feature {
@@ -40,6 +42,7 @@ impl Feature {
         match self {
             Self::ColdStates => 0.5,
             Self::Archive => 0.4,
+            Self::Tariffs => 0.3,
             Self::Coins | Self::Purses | Self::Diaries | Self::Lockers | Self::Tickets => 0.3,
             Self::ColdHistory | Self::CopiedDisks | Self::Spare | Self::FiveReplicas => 0.2,
         }
@@ -87,6 +90,7 @@ impl Feature {
             Self::Diaries => cluster.write_diaries(count, from, to),
             Self::Lockers => cluster.use_lockers(count, from, to),
             Self::Tickets => cluster.show_tickets(count, from, to),
+            Self::Tariffs => cluster.use_tariffs(count, from, to),
             _ => {}
         }
     }
@@ -100,6 +104,7 @@ impl Feature {
             Self::Diaries => Cluster::check_diaries,
             Self::Lockers => Cluster::check_lockers,
             Self::Tickets => Cluster::check_tickets,
+            Self::Tariffs => Cluster::check_tariffs,
             _ => |_| Ok(()),
         }
     }

@@ -174,9 +174,7 @@ impl Cluster {
         } else if let Some(locker) = reopened.filter(|_| !is_restored) {
             return Err(wrong(format!("locker {locker} ran a call after its deletion")));
         }
-        if self.newest_view().retention.erase_within_s != *Retention::ERASE_WITHIN_S.start() {
-            self.erase_soon();
-        }
+        self.erase_soon_unless_ordered();
         self.await_calls();
         let reads = (0..=count / CALLS_PER_LOCKER + 3).map(|it| Question::Read(entity_of(it)));
         let (mut coins, mut deleted) = (0, Vec::new());
@@ -198,16 +196,22 @@ impl Cluster {
         self.check_erased(&deleted)
     }
 
-    fn check_erased(&mut self, deleted: &[usize]) -> Result<(), Failure> {
-        let secrets = Vec::from_iter(deleted.iter().copied().map(secret_of));
+    /// Says where any of these is still stored.
+    pub(crate) fn find_on_disks(&self, secrets: &[String]) -> Option<String> {
         for keeper in self.keepers() {
             let drive = self.keepers[keeper.index()].drive.lock();
             for shard in drive.image.shards() {
-                if let Some(found) = drive.image.find_any(shard, &secrets) {
-                    return Err(wrong(format!("shard {shard} on {keeper:?} still has {found}")));
+                if let Some(found) = drive.image.find_any(shard, secrets) {
+                    return Some(format!("shard {shard} on {keeper:?} still has {found}"));
                 }
             }
         }
+        None
+    }
+
+    fn check_erased(&mut self, deleted: &[usize]) -> Result<(), Failure> {
+        let secrets = Vec::from_iter(deleted.iter().copied().map(secret_of));
+        self.find_on_disks(&secrets).map_or(Ok(()), |found| Err(wrong(found)))?;
         let calls = self.record.lockers.calls.iter().filter(|it| deleted.contains(&it.locker));
         let recall = |it: &Call| Question::Recall {
             entity: entity_of(it.locker),
@@ -220,7 +224,13 @@ impl Cluster {
         given.map_or(Ok(()), |secret| Err(wrong(format!("a recall gives {secret}"))))
     }
 
-    fn erase_soon(&mut self) {
+    pub(crate) fn erase_soon_unless_ordered(&mut self) {
+        if self.newest_view().retention.erase_within_s != *Retention::ERASE_WITHIN_S.start() {
+            self.erase_soon();
+        }
+    }
+
+    pub(crate) fn erase_soon(&mut self) {
         let erase_within_s = Some(*Retention::ERASE_WITHIN_S.start());
         self.order(Change::EditRetention(RetentionEdit { erase_within_s, ..Default::default() }));
     }

@@ -24,6 +24,7 @@ pub(crate) struct Record {
     pub diaries: Vec<DiaryCall>,
     pub tickets: Vec<crate::tickets::Ticket>,
     pub lockers: crate::lockers::Lockers,
+    pub tariffs: crate::tariffs::Tariffs,
     pub purses: Purses,
     pub coins: crate::coins::Coins,
     pub awaited: Vec<Option<Result<Answer, Error>>>,
@@ -142,6 +143,7 @@ impl Record {
             }
             (Purpose::Ticket(nth), result) => self.tickets[nth].note(Moment(sent), now, result),
             (Purpose::Locker(nth), result) => self.lockers.note(nth, (Moment(sent), now), result),
+            (Purpose::Tariff(nth), result) => self.tariffs.note(nth, Moment(sent), now, &result),
             (Purpose::Awaited(nth), result) => self.awaited[nth] = Some(result),
             (
                 Purpose::Read(_)

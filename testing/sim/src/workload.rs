@@ -13,7 +13,7 @@ use twinrun_proto::{Entity, Name};
 use crate::errands::Task;
 use crate::hosts::{Job, Purpose};
 use crate::plan::pick;
-use crate::{Cluster, Dice};
+use crate::{Cluster, Dice, Feature};
 
 /// The patience of a script's calls and the audit's.
 pub(crate) const PATIENT: Patience = Patience::insisting(Duration::from_secs(10));
@@ -151,6 +151,9 @@ impl Cluster {
     /// Has `count` random calls start at random times between these two from now.
     pub fn load(&mut self, count: usize, from: Duration, to: Duration) {
         if self.record.coins.are_alone {
+            if self.plan.has(Feature::Tariffs) {
+                self.use_tariffs(count, from, to);
+            }
             return self.mint_coins(count, from, to);
         }
         for feature in self.plan.features.clone() {

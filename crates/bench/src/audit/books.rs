@@ -2,12 +2,15 @@
 
 use std::collections::{HashMap, LinkedList};
 use std::hint::black_box;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::closings::Closings;
 use super::payouts::{Payout, Told};
 use crate::reply::Reply;
 use crate::workload::{Account, Accounts, Kind, Operation};
@@ -15,6 +18,7 @@ use crate::workload::{Account, Accounts, Kind, Operation};
 /// Shared by the generator's threads. Nothing here grows by moving, which would pause them.
 pub struct Books {
     pub accounts: Accounts,
+    pub closings: Closings,
     /// Only the balances that did not start at [`Accounts::FUNDS`].
     openings: Mutex<HashMap<Account, i64>>,
     /// Payouts aside: whether those stay debited depends on the bank.
@@ -22,8 +26,8 @@ pub struct Books {
     touched: Vec<AtomicBool>,
     payouts: Mutex<LinkedList<Payout>>,
     doubts: Mutex<Vec<Operation>>,
-    /// Payments that were declined although their merchant is open. No balance would show those.
-    wrongly_declined: Mutex<Vec<Operation>>,
+    /// Payments that were declined although their merchant was open, or the reverse. No balance would show those.
+    misjudged: Mutex<Vec<Operation>>,
 }
 
 /// The books of one generator, fit to be stored and added to another's.
@@ -33,7 +37,7 @@ pub struct Extract {
     moved: Vec<(Account, i64)>,
     payouts: Vec<Payout>,
     doubts: Vec<Operation>,
-    wrongly_declined: Vec<Operation>,
+    misjudged: Vec<Operation>,
 }
 
 impl Books {
@@ -44,8 +48,9 @@ impl Books {
             moved: (0..=accounts.fees()).map(|_| AtomicI64::new(black_box(0))).collect(),
             touched: (0..=accounts.fees()).map(|_| AtomicBool::new(black_box(false))).collect(),
             payouts: Mutex::default(),
+            closings: Closings::default(),
             doubts: Mutex::default(),
-            wrongly_declined: Mutex::default(),
+            misjudged: Mutex::default(),
             accounts,
         }
     }
@@ -75,10 +80,11 @@ impl Books {
                     .lock()
                     .push_back(Payout { operation: *operation, told: Told::of(reply) });
             }
-            (Kind::Pay | Kind::Purchase, Reply::Declined)
-                if operation.payee != Some(self.accounts.closed()) =>
+            (Kind::Pay | Kind::Purchase | Kind::Checkout, Reply::Declined)
+                if operation.payee != Some(self.accounts.closed())
+                    && !self.closings.is_about(operation.payee) =>
             {
-                self.wrongly_declined.lock().push(*operation);
+                self.misjudged.lock().push(*operation);
             }
             (Kind::Deposit, Reply::Committed { .. }) => self.add(account, amount),
             (_, Reply::Committed { .. }) => {
@@ -89,12 +95,21 @@ impl Books {
         }
     }
 
+    /// For a payment to the merchant that is closed and opened, which was under way for this time.
+    pub fn check_status(&self, payment: &Operation, reply: &Reply, during: Range<Instant>) {
+        if matches!(reply, Reply::Committed { .. } | Reply::Declined)
+            && !self.closings.may_have_read(*reply == Reply::Declined, during)
+        {
+            self.misjudged.lock().push(*payment);
+        }
+    }
+
     pub(super) fn take_doubts(&self) -> Vec<Operation> {
         std::mem::take(&mut self.doubts.lock())
     }
 
-    pub(super) fn wrongly_declined(&self) -> Vec<Operation> {
-        self.wrongly_declined.lock().clone()
+    pub(super) fn misjudged(&self) -> Vec<Operation> {
+        self.misjudged.lock().clone()
     }
 
     pub(super) fn payouts(&self) -> Vec<Payout> {
@@ -117,12 +132,12 @@ impl Books {
             moved: self.touched().into_iter().map(moved).collect(),
             payouts: self.payouts(),
             doubts: self.doubts.lock().clone(),
-            wrongly_declined: self.wrongly_declined(),
+            misjudged: self.misjudged(),
         }
     }
 
     pub fn absorb(&self, extract: Extract) {
-        let Extract { openings, moved, payouts, doubts, wrongly_declined } = extract;
+        let Extract { openings, moved, payouts, doubts, misjudged } = extract;
         self.openings.lock().extend(openings);
         for (account, amount) in moved {
             self.touch(account);
@@ -130,7 +145,7 @@ impl Books {
         }
         self.payouts.lock().extend(payouts);
         self.doubts.lock().extend(doubts);
-        self.wrongly_declined.lock().extend(wrongly_declined);
+        self.misjudged.lock().extend(misjudged);
     }
 
     fn add(&self, account: Account, amount: i64) {
@@ -165,6 +180,6 @@ mod tests {
             books.touched().into_iter().map(|a| books.balance_before_payouts(a)).collect();
         let funds = Accounts::FUNDS;
         assert_eq!(balances, [90, funds + 30, funds - 100, funds + 97, 0]);
-        assert_eq!((books.take_doubts().len(), books.wrongly_declined()), (1, vec![wrong]));
+        assert_eq!((books.take_doubts().len(), books.misjudged()), (1, vec![wrong]));
     }
 }

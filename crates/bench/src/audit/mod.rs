@@ -5,6 +5,7 @@
 
 mod bank;
 mod books;
+mod closings;
 mod payouts;
 
 use std::collections::HashMap;
@@ -81,8 +82,9 @@ impl Auditor<'_> {
                 audit.payouts = bank.counts;
                 audit.findings = bank.findings;
                 audit.findings.extend(wrong.into_iter().map(|(_, finding)| finding));
-                let declined = self.books.wrongly_declined().into_iter();
-                audit.findings.extend(declined.map(|it| format!("{it:?} was declined")));
+                let misjudged = self.books.misjudged().into_iter();
+                let finding = |it| format!("{it:?} was answered against its merchant's status");
+                audit.findings.extend(misjudged.map(finding));
                 return Ok(());
             }
             tokio::time::sleep(POLL).await;

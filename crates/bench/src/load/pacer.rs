@@ -147,6 +147,9 @@ impl Pacer {
     fn finish(&self, operation: &Operation, due: Duration, reply: &Reply) {
         self.tally.lock().record(operation, reply, due, self.start.elapsed());
         self.books.record(operation, reply);
+        if self.books.closings.is_about(operation.payee) {
+            self.books.check_status(operation, reply, self.start + due..Instant::now());
+        }
         if let Some((until, kept)) = &self.kept
             && due < *until
             && matches!(reply, Reply::Committed { .. } | Reply::Declined | Reply::Rejected { .. })

@@ -82,7 +82,11 @@ impl Popularity {
     }
 
     pub fn draw(&self, rng: &mut impl Rng) -> Account {
-        let rank = self.ranks.sample(rng) as u64 - 1;
+        self.of_rank(self.ranks.sample(rng) as u64 - 1)
+    }
+
+    /// The most popular account has rank 0.
+    pub fn of_rank(&self, rank: u64) -> Account {
         ((self.first + rank * (Self::STRIDE % self.count)) % self.count) as Account
     }
 }

@@ -24,11 +24,16 @@ pub enum Mix {
     AtomicHotPayer,
     /// As `atomic`, but each payment calls the house account too
     AtomicCalledFee,
+    /// As `atomic`, but the merchant's status is shared data, and both legs are postings
+    AtomicShared,
 }
 
 impl Mix {
     pub fn is_atomic(self) -> bool {
-        matches!(self, Self::Atomic | Self::AtomicHotPayer | Self::AtomicCalledFee)
+        matches!(
+            self,
+            Self::Atomic | Self::AtomicHotPayer | Self::AtomicCalledFee | Self::AtomicShared
+        )
     }
 }
 
@@ -60,6 +65,13 @@ impl Workload {
         Self { mix, keys: Keys::Zipf, accounts, house_share: 0.2, seed, has_dated_keys: false }
     }
 
+    /// The merchant that is closed or opened each second. It is popular enough that many payments meet
+    /// each change, and not so popular that its declines lighten the load.
+    pub fn changing_merchant(&self) -> Option<Account> {
+        const RANK: u64 = 50;
+        (self.mix == Mix::AtomicShared).then(|| Dealer::new(self).payees.of_rank(RANK))
+    }
+
     /// Reads come on top of the rate that is asked for.
     pub(super) fn reads_per_invocation(&self) -> f64 {
         if self.mix == Mix::Halvard { 0.2 } else { 0.0 }
@@ -87,7 +99,7 @@ impl Dealer {
         let uniform = keys == Keys::Uniform && mix != Mix::Halvard;
         let payees = Popularity::new(accounts, if uniform { 0.0 } else { 0.99 }, rng);
         let payers = match mix {
-            Mix::Halvard | Mix::Atomic | Mix::AtomicHotPayer | Mix::AtomicCalledFee => {
+            _ if mix == Mix::Halvard || mix.is_atomic() => {
                 Popularity::new(accounts, if uniform { 0.0 } else { 0.8 }, rng)
             }
             _ => payees.clone(),
@@ -119,7 +131,7 @@ impl Dealer {
         let amount = rng.random_range(1..=10_000);
         let (kind, account, payee) = match self.mix {
             Mix::Halvard => return self.halvard(amount, rng),
-            Mix::Atomic | Mix::AtomicHotPayer | Mix::AtomicCalledFee => {
+            Mix::Atomic | Mix::AtomicHotPayer | Mix::AtomicCalledFee | Mix::AtomicShared => {
                 return self.payment(amount + 1, rng);
             }
             Mix::Deposit => (Kind::Deposit, self.payees.draw(rng), None),
@@ -137,7 +149,7 @@ impl Dealer {
         match self.mix {
             Mix::AtomicCalledFee => Operation::payment(payer, merchant, self.house, amount),
             _ => Operation {
-                kind: Kind::Purchase,
+                kind: if self.mix == Mix::AtomicShared { Kind::Checkout } else { Kind::Purchase },
                 ..Operation::payment(payer, merchant, self.fees, amount)
             },
         }

@@ -19,6 +19,7 @@ pub enum Kind {
     Purchase,
     Close,
     Read,
+    Checkout,
 }
 
 impl Kind {
@@ -33,6 +34,7 @@ impl Kind {
             Self::PayoutNow => "payout_now",
             Self::Pay => "pay",
             Self::Purchase => "purchase",
+            Self::Checkout => "checkout",
             Self::Close => "close",
             Self::Read => "read",
         }
@@ -87,7 +89,7 @@ impl Operation {
             Kind::Authorize => [r#","currency":"EUR","merchant":""#, &payee, r#""}"#],
             Kind::Payout | Kind::PayoutNow => [r#","destination":""#, self.destination(), r#""}"#],
             Kind::Pay => return self.legs(accounts),
-            Kind::Purchase => return self.purchase(accounts),
+            Kind::Purchase | Kind::Checkout => return self.purchase(accounts),
             Kind::Close => return Bytes::from_static(b"{}"),
             Kind::Read => return Bytes::new(),
         };

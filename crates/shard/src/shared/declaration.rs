@@ -10,11 +10,12 @@ use twinrun_proto::limits::{SHARED_BYTES, SHARED_STATE_BYTES};
 use twinrun_proto::shared::{SharedState, SharedType};
 use twinrun_proto::{Entity, Name, codec};
 
+use super::keep_own;
 use super::spread::{News, learn};
 use crate::context::Context;
 use crate::entry::Fit;
 use crate::in_place::{self, Cursor};
-use crate::rows::{BookKey, Loan, LoanKey, SharedTypeKey};
+use crate::rows::{BookKey, Loan, LoanKey, SharedStateKey, SharedTypeKey};
 use crate::sends::Outbox;
 use crate::tables::Tables;
 
@@ -68,6 +69,25 @@ impl Tables {
 
 pub(super) fn declare(cx: &mut Context, outbox: &mut Outbox, name: Name) -> Result<(), Damaged> {
     spread(cx, outbox, SharedType::new(name, cx.entry.shape.shards))
+}
+
+/// These copies have the lowest stamp, so that they give way to any write. An entity may be lent, and
+/// its host may just have made one.
+pub(super) fn copy(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    mut entities: Vec<Entity>,
+) -> Result<(), Damaged> {
+    keep_own(cx, &mut entities)?;
+    let mut states = Vec::new();
+    for entity in entities {
+        if cx.tables.size_of(&SharedStateKey(entity.as_str()))? == 0
+            && let Some(record) = cx.tables.record(&entity)?.filter(|it| !it.is_deleted())
+        {
+            states.push(SharedState { entity, stamp: 0, record: Some(record) });
+        }
+    }
+    learn(cx, outbox, None, News { states, types: Vec::new() }).map(drop)
 }
 
 pub(super) fn note_copied(

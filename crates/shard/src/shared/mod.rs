@@ -19,7 +19,7 @@ mod declaration;
 mod spread;
 
 use twinrun_proto::atomic::Joint;
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::outcome::AttemptId;
 use twinrun_proto::request::{Record, RecordRef};
 use twinrun_proto::shared::SharedState;
@@ -45,7 +45,7 @@ pub(crate) fn step(
         SharedStep::Table(digest) => cx.shared.table = digest,
         SharedStep::Limit(limits) => limit_replaced(cx, limits)?,
         SharedStep::Declare(name) => declaration::declare(cx, outbox, name.open().ok_or(DAMAGED)?)?,
-        SharedStep::Copy(entities) => correct(cx, outbox, entities.open().ok_or(DAMAGED)?)?,
+        SharedStep::Copy(it) => declaration::copy(cx, outbox, it.open().ok_or(DAMAGED)?)?,
         SharedStep::Copied(it) => {
             let (name, fit) = it.open().ok_or(DAMAGED)?;
             declaration::note_copied(cx, outbox, &name, fit)?
@@ -149,15 +149,26 @@ pub(crate) fn review(
 }
 
 /// Makes the copies of these entities equal to their states, as far as this shard may write them.
-fn correct(cx: &mut Context, outbox: &mut Outbox, entities: Vec<Entity>) -> Result<(), Damaged> {
+fn correct(
+    cx: &mut Context,
+    outbox: &mut Outbox,
+    mut entities: Vec<Entity>,
+) -> Result<(), Damaged> {
+    keep_own(cx, &mut entities)?;
     let mut states = Vec::new();
     for entity in entities {
-        if cx.layout().owns(&entity) && !cx.tables.is_lent(entity.as_str())? {
+        if !cx.tables.is_lent(entity.as_str())? {
             let record = cx.tables.record(&entity)?;
             states.push((entity, record));
         }
     }
     publish(cx, outbox, states)
+}
+
+/// Leaves those that this shard owns, and has their states fetched together.
+fn keep_own(cx: &mut Context, entities: &mut Vec<Entity>) -> Result<(), Damaged> {
+    entities.retain(|it| cx.layout().owns(it));
+    cx.tables.require(entities.iter().map(|it| (Table::State, it.as_str().as_bytes())))
 }
 
 /// Spreads those of these states that differ from their copies.

@@ -1,6 +1,6 @@
 //! The operations that lose commits, each in the middle of the coins' journeys.
 //!
-//! The other workloads rest meanwhile. All their work has ended before, so the audit still holds them to
+//! The tariffs go on too, and the other workloads rest. All their work has ended before, so the audit still holds them to
 //! every answer that they were given.
 
 mod aftermath;
@@ -88,7 +88,7 @@ impl Cluster {
         self.mend(care)?;
         (self.record.coins.leeway, self.record.coins.are_alone) = Default::default();
         self.outwait_doubted_tickets();
-        Ok(())
+        self.check_tariffs_after_disaster()
     }
 
     /// Coins travel under a few troubles, all of which have ended when it returns.

@@ -62,7 +62,7 @@ pub fn app(worker: Host) -> App {
         stamp(&cx, "Whim", &slip).await.map(|()| answer)
     };
     let app = crate::diaries::register(crate::tickets::register(twinrun_ledger::app()));
-    let app = crate::lockers::register(app);
+    let app = crate::tariffs::register(crate::lockers::register(app));
     let app = crate::coins::register(crate::purses::register(app));
     #[cfg(test)]
     let app = crate::tills::register(app);

@@ -35,6 +35,7 @@ pub enum Purpose {
     Diary(usize),
     Ticket(usize),
     Locker(usize),
+    Tariff(usize),
     Coin(usize, crate::coins::Way),
     /// The order with this number among the purses.
     Payment(usize),

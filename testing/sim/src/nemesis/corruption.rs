@@ -5,7 +5,7 @@ use std::time::Duration;
 use twinrun_proto::fault::{Fault, FaultKind, Pattern};
 
 use super::Nemesis;
-use crate::{Cluster, Host, Trouble};
+use crate::{Cluster, Feature, Host, Trouble};
 
 const KEEPER_CORRUPTIONS: [FaultKind; 7] = {
     use FaultKind::*;
@@ -45,6 +45,10 @@ impl Nemesis<'_> {
     pub(super) fn corrupt_worker(&mut self) {
         let is_one_of_many = self.cluster.plan.troubles.contains(&Trouble::Epidemic);
         let fault = self.corruption(&WORKER_CORRUPTIONS, is_one_of_many);
+        if self.cluster.plan.has(Feature::Tariffs) {
+            let of_copy = Fault { kind: FaultKind::FlipShared, entity: None, ..fault.clone() };
+            self.inject(self.bad_worker, of_copy);
+        }
         self.inject(self.bad_worker, fault);
     }
 

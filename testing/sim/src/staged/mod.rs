@@ -8,4 +8,5 @@ mod deletions;
 mod known_issues;
 mod lookups;
 pub mod puppets;
+mod shared;
 pub mod stage;

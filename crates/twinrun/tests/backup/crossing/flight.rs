@@ -14,6 +14,7 @@ use twinrun_specimens::routed::{Coin, Hop};
 
 use super::books::{self, coin_of};
 use super::journeys::Journey;
+use super::prices;
 use crate::calls::balanced_tokens;
 use crate::site::{Export, Site, eventually};
 
@@ -48,6 +49,7 @@ impl Flight {
 
     /// Afterwards, pauses hold sends, timers, postings and bounces, and effects are in each stage.
     pub fn take_off(&mut self, site: &Site) {
+        prices::revise(site);
         for handler in RECEIVING_HANDLERS.iter().chain([&OUTCOME_HANDLER]) {
             site.run(&format!("handler pause {handler}"));
         }
@@ -139,6 +141,8 @@ impl Flight {
     /// and the key of each effect that was in conflict and had not been withheld.
     pub fn land(&self, site: &Site) -> Vec<String> {
         self.assert_whole(site);
+        prices::assert_agreed(site);
+        prices::revise(site);
         for handler in RECEIVING_HANDLERS.iter().chain([&OUTCOME_HANDLER]) {
             site.run(&format!("handler resume {handler}"));
         }

@@ -2,13 +2,15 @@
 //!
 //! Hundreds of coins each take another route through sends, timers, postings, atomic calls, bounces,
 //! deletions and payouts. After the operation, each must end in exactly one place, every key must
-//! get a true answer, and a backup and an export must work.
+//! get a true answer, every shard must read the shared prices that their owners have, and a backup and
+//! an export must work.
 
 #[path = "../../handlers/another_build.rs"]
 mod another_build;
 mod books;
 mod flight;
 mod journeys;
+mod prices;
 
 use std::fs;
 
@@ -43,7 +45,12 @@ fn in_flight_with_an_archive() -> (Flight, Site) {
 fn a_split() {
     let (flight, site) = in_flight();
     let calls = keep_giving(&site, 2);
-    (0..4).for_each(|shard| site.halve(shard));
+    std::thread::scope(|scope| {
+        let splits = scope.spawn(|| (0..4).for_each(|shard| site.halve(shard)));
+        while !splits.is_finished() {
+            prices::revise_one(&site, 0);
+        }
+    });
     drop(calls);
     assert_eq!(flight.land(&site), NONE_IN_DOUBT);
 }
@@ -107,6 +114,10 @@ fn an_erasure() {
         site.invoke(&format!("person/{nth} register"), "k", json!(ANN));
         site.run(&format!("delete person/{nth}"));
     }
+    site.invoke("price/secret set", "k", json!(ANN));
+    prices::assert_shown(&site, "secret", ANN);
+    site.run("delete price/secret");
+    prices::assert_shown(&site, "secret", "");
     site.run("retention --erase-within 4s");
     eventually("no file has the text", || files_with(&flight.path("old"), ANN).is_empty());
     assert_eq!(flight.land(&site), NONE_IN_DOUBT);
