@@ -35,8 +35,7 @@ pub struct Env {
     /// The disk's state, read once a flush.
     pub synced: u64,
     pub is_disk_full: bool,
-    /// What cannot be evicted has outgrown the keeper's budget.
-    pub is_memory_full: bool,
+    pub memory: twinrun_proto::disk::Memory,
     /// Some replica of this lane has long been waiting for it.
     pub is_disk_stuck: bool,
 }
@@ -59,7 +58,7 @@ impl Env {
             reaches_no_crew,
             synced,
             is_disk_full,
-            is_memory_full: false,
+            memory: Default::default(),
             is_disk_stuck: false,
         }
     }

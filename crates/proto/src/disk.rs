@@ -477,6 +477,8 @@ pub struct Memory {
     pub budget: u64,
     /// The least that it could do with, by evicting states.
     pub needed: u64,
+    /// The part of that which is free again once the disk has caught up.
+    pub unsaved: u64,
     /// Of the states that are cached.
     pub states: u64,
     /// How many states other threads have looked up on the disk.
@@ -488,6 +490,11 @@ pub struct Memory {
 impl Memory {
     pub fn is_exceeded(self) -> bool {
         self.needed > self.budget
+    }
+
+    /// Whether waiting for the disk would not help.
+    pub fn stays_exceeded(self) -> bool {
+        self.needed > self.budget + self.unsaved
     }
 }
 

@@ -188,18 +188,16 @@ impl Session {
         tables: &mut Tables,
         values: &mut [StoredValue],
     ) -> Result<bool, Damaged> {
-        tables.store.fetched();
         let others = values.iter_mut().filter(|it| !matches!(it.stored_as, StoredAs::State { .. }));
-        let others = Vec::from_iter(others);
-        if !others.iter().all(|it| tables.has_state(&it.entity)) {
-            tables.fetch_states(others.iter().map(|it| it.entity.as_str().as_bytes()), &self.pin);
-            return Ok(false);
-        }
-        for value in others {
-            value.entity_schema = schema_of(tables, &value.entity)?;
-        }
-        self.pin = Pin::default();
-        Ok(true)
+        let mut others = Vec::from_iter(others);
+        let filled = tables.unless_cold(&self.pin, |tables| {
+            tables
+                .require(others.iter().map(|it| (Table::State, it.entity.as_str().as_bytes())))?;
+            others.iter_mut().try_for_each(|it| {
+                schema_of(tables, &it.entity).map(|schema| it.entity_schema = schema)
+            })
+        })?;
+        Ok(filled.inspect(|()| self.pin = Pin::default()).is_some())
     }
 }
 

@@ -68,7 +68,7 @@ pub struct Options {
     /// The keeper's budget. By default it is half of what the process may use, which leaves the rest to
     /// the page cache.
     pub memory_bytes: Option<u64>,
-    /// The part of that for locators, in place of a quarter. Tests and measurements set it.
+    /// The part of that for locators, in place of their share. Tests and measurements set it.
     pub index_cache_bytes: Option<u64>,
 }
 
@@ -131,7 +131,7 @@ impl Storage {
             let volume = Arc::new(Volume::new(dir)?);
             let budget = Budget::new(options.memory_bytes.unwrap_or_else(|| memory::limit() / 2));
             let cache_bytes = options.index_cache_bytes.unwrap_or(budget.for_locators());
-            let segments = log::read_segments(&directory.log())?;
+            let segments = log::read_segments(&directory.log(), budget.memory().budget)?;
             let checkpoints = Checkpoints::read(directory.stores(), &volume, budget, cache_bytes)?;
             // Only now that all has been read may anything change.
             directory.prepare()?;

@@ -84,6 +84,10 @@ impl Leader {
         self.effects.claims.archive.close_until_next_cut();
     }
 
+    pub fn refuse_new_work_until(&mut self, until: twinrun_proto::Moment) {
+        self.core.budget.peer_lacks_memory_until = until;
+    }
+
     pub fn restate_view(&mut self) {
         self.must_restate_view = true;
     }

@@ -227,9 +227,10 @@ fn judge(env: &Env, call: &Invocation, queues: &Queues, budget: &Budget) -> Verd
     let (ahead, is_stuck) = queues.calls_ahead_of(request);
     let admits = |entity, size| budget.admits(Class::Call, (handler, caller, entity), size);
     let has_paused = !queues.view.paused_handlers.is_empty();
+    let lacks_memory = env.memory.is_exceeded() || env.now.moment < budget.peer_lacks_memory_until;
     let refusal = if env.is_disk_full {
         disk_is_full(env)
-    } else if env.is_memory_full && !request.is_query() && !request.is_deletion() {
+    } else if lacks_memory && !request.is_query() && !request.is_deletion() {
         Reply::Overloaded
     } else if has_paused && queues.view.is_paused(request.entity(), request.handler()) {
         handler_is_paused()

@@ -24,6 +24,8 @@ pub enum ReplicaMessage {
     AskAdoption(twinrun_proto::ShardId),
     /// As `Log`, from a keeper that is given an archive, and may have yet to read it after a cold start.
     LogBeforeArchive(Packet),
+    /// The sender's keeper is over its budget of memory.
+    MemoryFull,
 }
 
 impl ReplicaMessage {

@@ -56,7 +56,7 @@ impl Replica {
         local: &mut Local,
         out: &mut Out,
     ) -> Result<u64, Damaged> {
-        if !self.has_entries_to_apply() {
+        if !self.has_entries_to_apply() || self.awaits_spills(env) {
             return Ok(0);
         }
         let (shard, from) = (self.shard, self.state.applied() + 1);

@@ -18,7 +18,7 @@ use twinrun_proto::atomic::search::{
 };
 use twinrun_proto::commits::Cause;
 use twinrun_proto::dated::KeyId;
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, Table};
 use twinrun_proto::limits::MISDATED_BY;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{Epoch, PendingSend, StreamId};
@@ -266,14 +266,20 @@ pub fn unfinished_calls(tables: &mut Tables) -> Result<Unfinished, Damaged> {
         let batch = BatchKey::decode(&row.value)?.batch;
         unfinished.has_steps |= batch.sends().flatten().any(|(_, send)| counts(&send));
     }
+    let mut parked = Vec::new();
     for row in tables.book_under(&[QueuedKey::PREFIX])? {
         let queued = QueuedKey::decode(&row.value)?;
         if !layout.owns(&queued.send.to) {
             continue;
         } else if queued.parked.is_none() {
             unfinished.has_steps |= counts(&queued.send);
-        } else if let Some(step) = step_with_part(&queued.send)
-            && let Some((decided, part)) = step.commit()
+        } else if let Some(step) = step_with_part(&queued.send) {
+            parked.push((queued, step));
+        }
+    }
+    tables.require(parked.iter().map(|(it, _)| (Table::State, it.send.to.as_str().as_bytes())))?;
+    for (queued, step) in parked {
+        if let Some((decided, part)) = step.commit()
             && follows_state(tables, decided, part)?
         {
             unfinished.parts.push(queued);

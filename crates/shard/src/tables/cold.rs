@@ -9,7 +9,7 @@ use twinrun_proto::disk::{Damaged, Key, Pin, Table};
 
 use super::Tables;
 
-/// What the entry that is being applied has found cold.
+/// What an entry or a question has found cold.
 #[derive(Default)]
 pub struct Missed {
     pub states: Vec<Bytes>,
@@ -37,6 +37,23 @@ impl Tables {
     pub fn fetch_states<'a>(&mut self, names: impl Iterator<Item = &'a [u8]>, pin: &Pin) -> u64 {
         let keys = Vec::from_iter(names.map(|name| (Table::State, self.hasher.key(name))));
         if keys.is_empty() { 0 } else { self.store.fetch(&keys, pin) }
+    }
+
+    /// For a leader's question that is asked again until it is answered. Gives `None` if `read` meets a cold
+    /// state, which is then fetched, and stays for as long as the pin does.
+    pub fn unless_cold<T>(
+        &mut self,
+        pin: &Pin,
+        read: impl FnOnce(&mut Self) -> Result<T, Damaged>,
+    ) -> Result<Option<T>, Damaged> {
+        self.store.fetched();
+        self.missed = Some(Missed::default());
+        let result = read(self);
+        let Some(missed) = self.missed.take().filter(|it| !it.is_empty()) else {
+            return result.map(Some);
+        };
+        self.fetch_states(missed.states.iter().map(|name| &name[..]), pin);
+        Ok(None)
     }
 
     /// For an item that is about to read many rows, so that it is put off once and not for each.

@@ -20,7 +20,9 @@ use crate::threads::map_parallel;
 use crate::volume;
 
 pub const SET_ASIDE: &str = "damaged";
-const READERS: usize = 8;
+const READERS_MAX: usize = 8;
+/// Each holds a whole segment, so together they take at most a quarter of the budget.
+const MEMORY_PER_READER: u64 = 256 << 20;
 
 pub struct Recovered {
     pub index: Index,
@@ -35,7 +37,7 @@ pub enum Found {
 }
 
 /// Reads every segment, in the order of their numbers, and changes nothing.
-pub fn read_segments(dir: &Path) -> io::Result<Vec<(u64, Found)>> {
+pub fn read_segments(dir: &Path, memory_bytes: u64) -> io::Result<Vec<(u64, Found)>> {
     let numbers = numbered_files(dir, EXTENSION)?;
     let newest = numbers.last().copied();
     let read = |number, bytes: &mut Vec<u8>| {
@@ -50,7 +52,8 @@ pub fn read_segments(dir: &Path) -> io::Result<Vec<(u64, Found)>> {
             None => Found::DamagedHeader,
         })
     };
-    let found = map_parallel(numbers, READERS, |number| {
+    let readers = ((memory_bytes / MEMORY_PER_READER) as usize).clamp(1, READERS_MAX);
+    let found = map_parallel(numbers, readers, |number| {
         thread_local!(static BUFFER: RefCell<Vec<u8>> = RefCell::default());
         Ok((number, BUFFER.with_borrow_mut(|buffer| read(number, buffer))?))
     });

@@ -65,7 +65,7 @@ impl CacheUpkeep {
     pub fn tend(&mut self, layers: &Layers, tables: &mut Tables) -> bool {
         let added = self.growth(tables).max(std::mem::take(&mut self.written_bytes) as u64);
         let frozen_bytes = layers.frozen_bytes.load(Relaxed) as u64;
-        self.share.set_books_and_changes(tables.memory_of_book_and_changes() + frozen_bytes);
+        self.share.set_books_and_changes(tables.memory_of_book_and_changes(), frozen_bytes);
         let budget = &self.share.budget;
         budget.note_added(added);
         self.spill_bytes = budget.spill_bytes(self.usual_spill_bytes);

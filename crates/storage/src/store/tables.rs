@@ -51,7 +51,7 @@ impl Tables {
             }
             Ok(())
         })?;
-        share.set_books_and_changes(tables.memory_of_book_and_changes());
+        share.set_books_and_changes(tables.memory_of_book_and_changes(), 0);
         tables.states = load_states(layers, share)?;
         share.set_states(tables.states.rows().memory());
         Ok(tables)

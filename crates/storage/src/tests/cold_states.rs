@@ -10,12 +10,12 @@ use super::damage::flip_a_bit;
 use super::forks::staged;
 use super::*;
 
-const BUDGET: u64 = 64 << 10;
+const BUDGET: u64 = 128 << 10;
 
 fn lane_within(dir: &Path, bytes: u64) -> Box<dyn Disk> {
     let options = Options {
         memory_bytes: Some(bytes),
-        index_cache_bytes: Some((bytes / 4).max(2 << 10)),
+        index_cache_bytes: Some((bytes / 8).max(2 << 10)),
         ..Options::default()
     };
     // A small budget spills at a 64th of this.
@@ -75,7 +75,7 @@ fn a_cache_of_a_few_rows_matches_a_model_while_fetches_race_with_writes() {
     let (dir, mut rng) = (tempfile::tempdir().unwrap(), rand_chacha::ChaCha8Rng::seed_from_u64(1));
     let mut rows = Rows::new();
     for _restart in 0..4 {
-        let mut disk = lane_within(dir.path(), 8 << 10);
+        let mut disk = lane_within(dir.path(), 16 << 10);
         let (mut store, mut fetches) = (disk.open(SHARD).store, VecDeque::new());
         for serial in 0..10_000 {
             let number = rng.random_range(0..KEYS);

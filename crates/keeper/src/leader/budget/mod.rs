@@ -63,6 +63,8 @@ pub struct Budget {
     pub starts_left: usize,
     /// The same for the bytes of large states, which each call moves to its crew and back.
     pub state_bytes_left: usize,
+    /// Another replica's keeper is over its budget of memory.
+    pub peer_lacks_memory_until: Moment,
     pub load: Load,
     pub payloads: Payloads,
     pub brake: Brake,
@@ -97,6 +99,7 @@ impl Budget {
             pools: Class::ALL.map(|class| Pool::new(class, limits(class, tuning))),
             starts_left: STARTS_IN_A_FLUSH,
             state_bytes_left: BATCH_BYTES,
+            peer_lacks_memory_until: Moment::default(),
             load: Load::new(calls),
             payloads: Payloads::default(),
             brake: Brake::new(background.count, BACKLOG_FACTOR * calls),

@@ -18,7 +18,7 @@ use serde_json::json;
 
 use self::another_build::another_build;
 use self::flight::Flight;
-use crate::archive::{archived, await_archive, restore};
+use crate::archive::{archived, await_archive, has_metric, restore};
 use crate::calls::keep_giving;
 use crate::deletion::{ANN, files_with};
 use crate::lost_commits::{accept_the_loss, lose_two_disks};
@@ -65,6 +65,26 @@ fn a_change_to_five_replicas_and_the_death_of_two_keepers() {
     ["keeper-0", "keeper-1"].iter().for_each(|keeper| site.cluster.kill(keeper).unwrap());
     drop(calls);
     flight.land(&site);
+}
+
+#[test]
+fn an_eviction_of_every_state_and_then_a_split() {
+    let mut flight = Flight::new();
+    let site = flight.start("old", |it| it.keeper_args.push("--memory-mb=64".into()));
+    flight.take_off(&site);
+    // These take the room several times over. They shrink again, so that exports stay quick.
+    for bytes in [250_000, 0] {
+        for nth in 0..400 {
+            site.invoke(&format!("account/ballast-{nth} pad"), &bytes.to_string(), json!(bytes));
+        }
+    }
+    (0..4).for_each(|shard| site.halve(shard));
+    assert_eq!(flight.land(&site), NONE_IN_DOUBT);
+    for keeper in ["keeper-0", "keeper-1", "keeper-2"] {
+        let has_read_none =
+            |by| has_metric(&site, keeper, &format!("twinrun_cold_states_total{{by=\"{by}\"}} 0"));
+        assert!(has_read_none("lane") && !has_read_none("background"));
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use twinrun_proto::atomic::loan::{Parties, Priority};
 use twinrun_proto::atomic::search::Caller;
 use twinrun_proto::client::{MAY_BE_LOST, Reply};
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, Pin};
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::stream::SendId;
 use twinrun_proto::{Entity, InvocationId, Seal, Timestamp};
@@ -32,6 +32,8 @@ const HALF_DONE: &str = "a forced recovery has left this call half done; it can 
 
 #[derive(Default)]
 pub struct Search {
+    /// Keeps the states of parked parts in memory until the search asks again.
+    pin: Pin,
     pub is_paused: bool,
     /// The shard has been recovered, and no search has ended since.
     has_unlisted_losses: bool,
@@ -158,7 +160,10 @@ impl Loans {
         if !self.search.is_paused {
             return Ok(false);
         }
-        let unfinished = unfinished_calls(tables)?;
+        let Some(unfinished) = tables.unless_cold(&self.search.pin, unfinished_calls)? else {
+            return Ok(false);
+        };
+        self.search.pin = Pin::default();
         unfinished.parts.iter().for_each(|part| self.complete_when_idle(part));
         Ok(!unfinished.has_steps
             && unfinished.parts.is_empty()
