@@ -36,6 +36,11 @@ impl Cluster {
             self.withhold_logs(Vec::from_iter(withheld.clone()), holders[0]);
         }
         self.stir();
+        // If the shard has moved meanwhile, these disks are not its own, and it would lose nothing.
+        if self.newest_view().placement[&shard] != view.placement[&shard] {
+            self.world.network.tampering = None;
+            return self.lose_disks();
+        }
 
         info!("fault: a shard loses commits");
         let empty = self.disk_after_loss(holders.len());
