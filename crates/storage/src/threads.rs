@@ -52,6 +52,26 @@ pub fn give_way() {
     let _ = rustix::process::nice(5);
 }
 
+/// Lets the calling thread take a core from a running one as soon as it wakes, for no larger share of it.
+/// Linux does that for threads with short time slices since 6.12, and ignores the request before.
+#[allow(unsafe_code, reason = "no safe library offers this call")]
+pub fn wake_promptly() {
+    const SHORTEST_SLICE_NANOS: u64 = 100_000;
+    let Ok(niceness) = rustix::process::getpriority_process(None) else { return };
+    let settings = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: 0,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_nice: niceness,
+        sched_priority: 0,
+        sched_runtime: SHORTEST_SLICE_NANOS,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel only reads `settings`, which states its own size.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const settings, 0) };
+}
+
 /// Starts threads for a lane, which would otherwise pay for that and pass its own core on to them.
 pub struct Starter(Worker<Box<dyn FnOnce() + Send>>);
 

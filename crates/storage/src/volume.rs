@@ -3,6 +3,7 @@
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read};
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -26,10 +27,9 @@ const DELETE_PATIENCE: Duration = Duration::from_secs(5);
 const DELETE_WITHIN: Duration = Duration::from_secs(600);
 const BUSY_SYNCS_PER_RECHECK: usize = 10;
 const AMPLE_BYTES: u64 = 4 << 30;
-/// A sync of the log waits for whatever the device has been given. So other files are written and
-/// synced in pieces of this size, and the log never queues behind more than one. Each sync also commits
-/// the file system's journal, so with smaller pieces a busy keeper's stores fall behind.
-pub const PIECE_BYTES: usize = 1 << 20;
+/// A sync of the log waits for whatever the device has been given. So other files reach it in pieces
+/// of this size, and the log never queues behind more than one. Smaller ones cost more than they gain.
+pub const PIECE_BYTES: usize = 256 << 10;
 const LONGEST_REST: Duration = Duration::from_millis(5);
 
 /// The storage was closed while a write was waiting for the disk.
@@ -135,20 +135,22 @@ impl Volume {
         outcome
     }
 
-    /// Writes and syncs one piece of a file. Unless the caller is behind with its work, it takes
+    /// Writes one piece of a file to the device. Unless the caller is behind with its work, it takes
     /// turns with the other threads that do so, and then leaves the disk to the log for as long.
-    pub fn save_gently<E>(
+    ///
+    /// Nothing is durable before the caller syncs the file, which then has only its metadata left to write.
+    pub fn write_gently<E>(
         &self,
         file: &File,
         is_behind: bool,
         write: impl FnOnce() -> Result<(), E>,
     ) -> Result<(), E> {
-        // Filling the page cache can take longer than the sync, and does not occupy the disk.
+        // Filling the page cache can take longer than emptying it, and does not occupy the disk.
         write()?;
 
         let turn = (!is_behind).then(|| self.turn.lock());
         let started = Instant::now();
-        sync_data(file);
+        write_back(file);
         if let Some(turn) = turn {
             thread::sleep(started.elapsed().min(LONGEST_REST));
             MutexGuard::unlock_fair(turn);
@@ -205,6 +207,22 @@ fn patience(waited: Duration) -> Duration {
 
 pub fn sync_data(file: &File) {
     abort_on_failure(file.sync_data());
+}
+
+/// Gives the device a file's changed pages, and waits for it to take them. Unlike a sync, this commits
+/// no journal and empties no cache. It uses up the report of a failed write as a sync does.
+#[allow(unsafe_code, reason = "no safe library offers this call")]
+fn write_back(file: &File) {
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+        | libc::SYNC_FILE_RANGE_WRITE
+        | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the call takes no memory, and the descriptor is open.
+    if unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } != 0 {
+        match io::Error::last_os_error() {
+            error if error.kind() == io::ErrorKind::Unsupported => sync_data(file),
+            error => abort_on_failure(Err(error)),
+        }
+    }
 }
 
 pub fn sync_all(file: &File) {

@@ -119,8 +119,9 @@ fn make_blank(volume: &Volume, path: &Path, bytes: u64) -> io::Result<File> {
     for offset in (0..bytes).step_by(PIECE_BYTES) {
         check_room(bytes - offset)?;
         let piece = &zeros[..PIECE_BYTES.min((bytes - offset) as usize)];
-        volume.save_gently(&file, false, || volume.write(&file, piece, offset))?;
+        volume.write_gently(&file, false, || volume.write(&file, piece, offset))?;
     }
+    volume::sync_data(&file);
     Ok(file)
 }
 

@@ -15,6 +15,7 @@ use super::supply::Supply;
 use crate::Options;
 use crate::damage;
 use crate::frame;
+use crate::threads::wake_promptly;
 use crate::volume::{Closed, Volume, abort_on_failure, sync_data};
 
 const BATCH_BYTES_MAX: usize = 4 << 20;
@@ -99,6 +100,8 @@ impl Writer {
     }
 
     pub fn run(mut self, jobs: Receiver<Job>) {
+        // It sleeps several times in each sync, and every shard waits for it.
+        wake_promptly();
         loop {
             let next = self.next_job.take();
             let first = match next.map_or_else(|| jobs.recv_timeout(self.patience()), Ok) {

@@ -10,7 +10,7 @@ use twinrun_proto::disk::Damaged;
 use super::recycler::Recycler;
 use super::run::RunFile;
 use crate::frame;
-use crate::volume::{Closed, PIECE_BYTES, Volume};
+use crate::volume::{Closed, PIECE_BYTES, Volume, sync_data};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Urgency {
@@ -101,6 +101,7 @@ impl Output<'_> {
         if self.file.file.metadata().is_ok_and(|it| it.len() > longest) {
             self.to.attempt(|| self.file.file.set_len(self.written))?;
         }
+        sync_data(&self.file.file);
         Ok(self.file)
     }
 
@@ -110,7 +111,7 @@ impl Output<'_> {
         for piece in self.unwritten.chunks(self.unwritten.len().div_ceil(pieces)) {
             let file = &self.file.file;
             let write = || self.to.attempt(|| volume.write(file, piece, self.written));
-            volume.save_gently(file, self.to.urgency == Urgency::Overdue, write)?;
+            volume.write_gently(file, self.to.urgency == Urgency::Overdue, write)?;
             self.written += piece.len() as u64;
         }
         self.unwritten.clear();
