@@ -41,10 +41,15 @@ impl Cores {
 
     /// Devices interrupt fixed cores, and a thread that is held to one of those waits for them.
     pub fn least_interrupted(&self, is_eligible: impl Fn(usize) -> bool) -> Option<usize> {
-        let times = KernelStats::current().ok()?.cpu_time;
-        let interrupted =
-            |core: &usize| times.get(*core).and_then(|it| Some(it.irq? + it.softirq?));
-        self.0.iter().copied().filter(|core| is_eligible(*core)).min_by_key(interrupted)
+        self.by_interruptions().0.into_iter().find(|core| is_eligible(*core))
+    }
+
+    /// The same cores, from the one that has spent least time on interrupts since the machine started.
+    pub fn by_interruptions(&self) -> Self {
+        let times = KernelStats::current().map(|it| it.cpu_time).unwrap_or_default();
+        let mut cores = self.clone();
+        cores.0.sort_by_key(|core| times.get(*core).and_then(|it| Some(it.irq? + it.softirq?)));
+        cores
     }
 
     /// Holds every thread of a process to these. Its later threads inherit that.

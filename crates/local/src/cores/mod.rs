@@ -80,18 +80,15 @@ impl Dealer {
 
 impl Table {
     fn new(all: &Cores) -> Option<Self> {
-        let (shares, (work, time_used, held)) = (Shares::new(all.0.len()), Default::default());
+        // A disk's interrupts can take a quarter of one core. A worker that had only that core would hold
+        // up every crew that it is in, so it goes to the party whose threads can move to others.
+        let mut all = all.clone();
+        let interrupted = all.by_interruptions().0.pop()?;
+        all.0.sort_by_key(|core| *core != interrupted);
+        let shares = Shares::new(all.0.len(), Party::Rest);
+        let (work, time_used, held) = Default::default();
         let (at, time_idle) = (Instant::now(), all.time_idle()?);
-        Some(Self {
-            all: all.clone(),
-            shares,
-            group_size: Some(1),
-            work,
-            at,
-            time_idle,
-            time_used,
-            held,
-        })
+        Some(Self { all, shares, group_size: Some(1), work, at, time_idle, time_used, held })
     }
 
     fn review(&mut self, children: &[(u32, Kind)]) {

@@ -9,8 +9,9 @@ const WORTHWHILE: f64 = 1.1;
 pub struct Shares<P>(Vec<Option<P>>);
 
 impl<P: Copy + Ord> Shares<P> {
-    pub fn new(cores: usize) -> Self {
-        Self(vec![None; cores])
+    /// `first` has the first core for as long as it is a party.
+    pub fn new(cores: usize, first: P) -> Self {
+        Self((0..cores).map(|core| (core == 0).then_some(first)).collect())
     }
 
     pub fn of(&self, party: P) -> impl Iterator<Item = usize> {
@@ -42,14 +43,14 @@ impl<P: Copy + Ord> Shares<P> {
 
 #[test]
 fn cores_follow_the_work_and_stay_put_while_it_only_wavers() {
-    let mut shares = Shares::new(8);
+    let mut shares = Shares::new(8, 'm');
     let mut divide = |work: &[(char, f64)]| {
         shares.divide(&work.iter().copied().collect());
         shares.0.iter().flatten().collect::<String>()
     };
-    assert_eq!(divide(&[('k', 4.0), ('m', 0.0), ('w', 2.9)]), "wmkkwkwk");
-    assert_eq!(divide(&[('k', 3.4), ('m', 0.1), ('w', 3.5)]), "wmkkwkwk");
-    assert_eq!(divide(&[('k', 1.5), ('m', 0.1), ('w', 5.0)]), "wmkkwwww");
-    assert_eq!(divide(&[('m', 0.1), ('w', 5.0)]), "wmwwwwww");
-    assert_eq!(divide(&[('k', 0.0), ('m', 0.1), ('w', 5.0)]), "wmwwwwwk");
+    assert_eq!(divide(&[('k', 4.0), ('m', 0.0), ('w', 2.9)]), "mwkkwkwk");
+    assert_eq!(divide(&[('k', 3.4), ('m', 0.1), ('w', 3.5)]), "mwkkwkwk");
+    assert_eq!(divide(&[('k', 1.5), ('m', 0.1), ('w', 5.0)]), "mwkkwwww");
+    assert_eq!(divide(&[('m', 0.1), ('w', 5.0)]), "mwwwwwww");
+    assert_eq!(divide(&[('k', 0.0), ('m', 0.1), ('w', 5.0)]), "mwwwwwwk");
 }
