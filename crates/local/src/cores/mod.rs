@@ -93,7 +93,11 @@ impl Table {
 
     fn review(&mut self, children: &[(u32, Kind)]) {
         let workers = children.iter().filter(|(_, kind)| *kind == Kind::Worker).count();
-        self.group_size = group_size(self.group_size, workers, self.cores_due_to_workers());
+        self.group_size = group_size(
+            self.group_size,
+            workers,
+            cores_due_to_workers(&self.work, workers, self.all.0.len()),
+        );
         let mut groups = (0..self.group_size.map_or(1, |size| workers.div_ceil(size))).cycle();
         let party = |&(process, kind): &(u32, Kind)| match kind {
             Kind::Keeper => (process, Party::Keeper(process)),
@@ -115,11 +119,6 @@ impl Table {
                 self.held.insert(process, cores);
             }
         }
-    }
-
-    fn cores_due_to_workers(&self) -> f64 {
-        (self.all.0.len() as f64 * of_workers(&self.work) / self.work.values().sum::<f64>())
-            .max(1.0)
     }
 
     /// Notes each party's work since the last review, and returns whether the cluster should take cores.
@@ -157,6 +156,14 @@ fn smoothed(before: &Work, mut latest: Work) -> Work {
     latest
 }
 
+/// Their share of the work understates their need: keepers' polling counts as work, and workers that are
+/// short of cores cannot show more. So they share cores only while that leaves each half idle.
+fn cores_due_to_workers(work: &Work, workers: usize, cores: usize) -> f64 {
+    let by_share = cores as f64 * of_workers(work) / work.values().sum::<f64>();
+    let half_idle = (2.0 * of_workers(work)).min(workers.min(cores / 2) as f64);
+    by_share.max(half_idle).max(1.0)
+}
+
 fn of_workers(work: &Work) -> f64 {
     work.range(WORKERS).map(|(_, work)| work).sum()
 }
@@ -189,5 +196,13 @@ fn regrouping_the_workers_does_not_change_their_work() {
     let in_groups = |count| (0..count).map(|it| (Party::Workers(it), 6.0 / count as f64)).collect();
     for (before, after) in [(12, 1), (1, 12)] {
         assert_eq!(of_workers(&smoothed(&in_groups(before), in_groups(after))), 6.0);
+    }
+}
+
+#[test]
+fn workers_that_fill_the_cores_they_share_get_one_each() {
+    for (of_workers, expected) in [(6.0, Some(1)), (2.5, Some(2))] {
+        let work = [(Party::Keeper(1), 18.0), (Party::Workers(0), of_workers), (Party::Rest, 3.0)];
+        assert_eq!(group_size(Some(2), 12, cores_due_to_workers(&work.into(), 12, 32)), expected);
     }
 }
