@@ -75,6 +75,12 @@ impl Thread {
         threads.into_iter().flatten().flatten().map(|it| Self(it.tid))
     }
 
+    /// A thread of this process.
+    pub fn named(name: &str) -> Option<Self> {
+        let mut threads = Process::myself().ok()?.tasks().ok()?.flatten();
+        threads.find(|it| it.stat().is_ok_and(|stat| stat.comm == name)).map(|it| Self(it.tid))
+    }
+
     pub fn current() -> Self {
         Self(gettid().as_raw_pid())
     }

@@ -28,12 +28,23 @@ struct Placements {
     /// The weight of the shards that each lane has been given.
     loads: Mutex<Vec<u32>>,
     count: u16,
+    most_leaders: AtomicU16,
 }
 
 impl Router {
     pub fn new(count: u16) -> Self {
         let lanes = (0..=u16::MAX).map(|_| AtomicU16::new(UNPLACED)).collect();
-        Self(Arc::new(Placements { lanes, loads: Mutex::new(vec![0; count.into()]), count }))
+        let loads = Mutex::new(vec![0; count.into()]);
+        Self(Arc::new(Placements { lanes, loads, count, most_leaders: count.into() }))
+    }
+
+    /// The shell says how many busy shards the keeper now has the cores to lead.
+    pub fn limit_leaders(&self, most: usize) {
+        self.0.most_leaders.store(most.min(self.0.count.into()) as u16, Ordering::Relaxed);
+    }
+
+    pub(crate) fn most_leaders(&self) -> usize {
+        self.0.most_leaders.load(Ordering::Relaxed).into()
     }
 
     pub fn lanes(&self) -> Range<u16> {

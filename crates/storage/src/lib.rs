@@ -36,6 +36,7 @@ pub use crate::damage::{last_damage, note_damage};
 use crate::directory::Directory;
 pub use crate::directory::{UNOWNED_PREFIX, has_first_format};
 use crate::lane::Lane;
+pub use crate::log::LOG_WRITER_THREAD;
 use crate::log::Log;
 pub use crate::store::vain_reads;
 use crate::store::{Checkpoints, Stores};

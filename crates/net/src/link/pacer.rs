@@ -75,12 +75,14 @@ impl Pacer {
 
     fn run(&self) {
         let mut agenda = self.agenda.lock();
+        let mut entered = 0;
         loop {
             write_due(&mut agenda);
             agenda.wakes_at = agenda.due.keys().next().map(|(at, _)| agenda.latest_for(*at));
             let was_helped = std::mem::take(&mut agenda.is_helped);
             // With helpers the agenda is often empty for a moment, and each link would wake this thread.
-            let idle = was_helped.then(|| Instant::now() + 2 * LEFT_TO_HELPERS);
+            let was_used = std::mem::replace(&mut entered, agenda.entered) != agenda.entered;
+            let idle = (was_helped && was_used).then(|| Instant::now() + 2 * LEFT_TO_HELPERS);
             agenda.wakes_at = agenda.wakes_at.or(idle);
             match agenda.wakes_at {
                 Some(at) => _ = self.moved.wait_until(&mut agenda, at),

@@ -2,6 +2,7 @@
 
 use std::hash::Hash;
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use foldhash::HashMap;
 use twinrun_keeper::{ClientId, PeerMessage};
@@ -23,6 +24,7 @@ pub(crate) struct Senders {
     workers: Batchers<NodeId, ToWorker>,
     /// The last dispatch and its encoding, as each goes to a whole crew.
     dispatch: (Weak<Dispatch>, Vec<u8>),
+    duties: Vec<Due>,
 }
 
 /// The links of one kind.
@@ -35,7 +37,8 @@ struct Batchers<K, T> {
 impl Senders {
     pub fn new(network: Arc<Network>, lane: u16) -> Self {
         let (clients, keepers, workers) = (Batchers::new(), Batchers::new(), Batchers::new());
-        Self { network, lane, clients, keepers, workers, dispatch: Default::default() }
+        let (dispatch, duties) = Default::default();
+        Self { network, lane, clients, keepers, workers, dispatch, duties }
     }
 
     pub fn tell_client(&mut self, to: ClientId, message: &ToClient) {
@@ -71,9 +74,11 @@ impl Senders {
 
     /// Ends a turn. A link that is busy is written when its gap is over.
     pub fn write(&mut self) {
-        self.keepers.write();
-        self.workers.write();
-        self.clients.write();
+        self.keepers.finish(&mut self.duties);
+        self.workers.finish(&mut self.duties);
+        self.clients.finish(&mut self.duties);
+        self.network.carrier.accept(Instant::now(), &mut self.duties);
+        self.duties.drain(..).for_each(Due::write);
     }
 }
 
@@ -94,9 +99,9 @@ impl<K: Copy + Eq + Hash, T: Message> Batchers<K, T> {
         self.open.get_mut(&to)
     }
 
-    fn write(&mut self) {
+    fn finish(&mut self, duties: &mut Vec<Due>) {
         for to in self.used.drain(..) {
-            self.open.get_mut(&to).and_then(Batcher::finish).into_iter().for_each(Due::write);
+            duties.extend(self.open.get_mut(&to).and_then(Batcher::finish));
         }
     }
 }

@@ -33,6 +33,9 @@ use crate::threads::Worker;
 use crate::volume::Volume;
 use crate::{Options, Sizes, Wake};
 
+/// The name of the thread that writes and syncs the log.
+pub const LOG_WRITER_THREAD: &str = "log-writer";
+
 pub struct Log {
     index: Arc<Mutex<Index>>,
     /// Dropped first, as it keeps the writer's queue open.
@@ -89,7 +92,7 @@ impl Log {
             options,
             segment_bytes,
         );
-        let writer = Worker::spawn("log-writer", |jobs| writer.run(jobs))?;
+        let writer = Worker::spawn(LOG_WRITER_THREAD, |jobs| writer.run(jobs))?;
         let scrub =
             Scrub { index: index.clone(), writer: writer.sender(), interval: scrub_interval };
         Ok(Self {

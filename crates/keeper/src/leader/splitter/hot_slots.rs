@@ -27,7 +27,7 @@ pub struct Conditions {
     pub divisible_bytes: u64,
     /// The cluster has more keepers than shards, so some lead nothing.
     pub has_idle_keepers: bool,
-    /// It has more threads than shards. Otherwise more shards would only add work.
+    /// Its keepers have the cores to lead more shards. Otherwise those would only add work.
     pub has_idle_threads: bool,
 }
 
@@ -62,10 +62,11 @@ impl HotSlots {
         let (began, count) = std::mem::replace(&mut self.window, (now, 0));
         let mut samples = std::mem::take(&mut self.samples);
         let per_second = count as f64 / (now - began).as_secs_f64();
-        self.busy_windows =
-            if per_second >= limits.rate { self.busy_windows.saturating_add(1) } else { 0 };
+        // Other programs leave more cores at some moments, and a split cannot be undone.
+        let could_use_more = per_second >= limits.rate && it.is_none_or(|it| it.has_idle_threads);
+        self.busy_windows = if could_use_more { self.busy_windows.saturating_add(1) } else { 0 };
         let it = it?;
-        let is_busy = it.has_idle_threads && self.busy_windows >= limits.busy_windows
+        let is_busy = self.busy_windows >= limits.busy_windows
             || it.has_idle_keepers && per_second >= limits.rate_with_idle_keepers;
         let by_load = is_busy.then(|| even_out(&mut samples, it.owned)).flatten();
         let is_large =
@@ -142,6 +143,18 @@ mod tests {
             assert_eq!(offset.is_some(), splits, "{invocations}");
             assert!(offset.is_none_or(|it| (28_000..38_000).contains(&it)), "{offset:?}");
         }
+    }
+
+    #[test]
+    fn cores_that_are_free_only_now_and_then_cause_no_split() {
+        let (limits, mut slots) =
+            (SplitLimits { busy_windows: 2, ..LIMITS }, HotSlots::new(Moment(0)));
+        let splits = [false, true, false, true, true].map(|has_idle_threads| {
+            (0..11_000).for_each(|number| slots.note(&account(number), 1));
+            let conditions = Conditions { has_idle_threads, ..calm() };
+            slots.judge(slots.window_ends(&limits), &limits, Some(conditions)).is_some()
+        });
+        assert_eq!(splits, [false, false, false, false, true]);
     }
 
     #[test]

@@ -84,7 +84,7 @@ struct Surroundings<'a> {
     now: Moment,
     view: &'a View,
     tuning: &'a Tuning,
-    /// How many threads this keeper has for shards.
+    /// How many busy shards this keeper has the cores to lead.
     threads: usize,
     /// A forced recovery may have taken the shard back to before a split whose child has served.
     may_have_lost_handover: bool,
@@ -96,7 +96,7 @@ impl<'a> Surroundings<'a> {
             now: cx.now(),
             view: &cx.env.view,
             tuning: &cx.env.config.tuning,
-            threads: cx.env.config.router.lanes().len(),
+            threads: cx.env.config.router.most_leaders(),
             may_have_lost_handover: cx.queues.loans.may_have_lost_handover(),
         }
     }
