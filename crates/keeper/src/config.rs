@@ -125,7 +125,7 @@ impl Default for Tuning {
             cached_log_bytes: 4 << 20,
             chunk_bytes: 128 << 10,
             scrub_interval: Duration::from_secs(600),
-            distant_delay: Duration::MAX,
+            distant_delay: Duration::from_secs(60),
             open_invocations: 16_384,
             waiting_calls: 131_072,
             open_bytes: 16 << 20,

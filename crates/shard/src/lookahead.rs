@@ -13,7 +13,7 @@ use twinrun_proto::disk::{Damaged, Pin, Table};
 use crate::arena::with_arena;
 use crate::entry::{Atomic, Item, KeyStep};
 use crate::in_place::{Decoded, ItemRef};
-use crate::tables::{Missed, Tables};
+use crate::tables::{Missed, RangeFetch, Tables};
 
 /// It only decides when entries are applied, so it does no harm if some have since been replaced.
 #[derive(Default)]
@@ -24,6 +24,9 @@ pub struct Lookahead {
     awaited: VecDeque<(u64, u64)>,
     /// Each keeps an entry's rows in memory until it has been applied.
     pins: VecDeque<(u64, Pin)>,
+    /// The same for the ranges that the next entry has missed.
+    ranges: Vec<(u64, RangeFetch)>,
+    awaits_ranges: bool,
 }
 
 impl Lookahead {
@@ -36,6 +39,7 @@ impl Lookahead {
         entries: impl Iterator<Item = (u64, &'a [u8])>,
     ) -> Result<(), Damaged> {
         while self.pins.pop_front_if(|(index, _)| *index <= applied).is_some() {}
+        self.ranges.retain(|(index, _)| *index > applied);
         if tables.store.reads_often() || tables.store.has_cold_states() {
             let seen = self.seen;
             for (index, payload) in entries.filter(|(index, _)| *index > seen) {
@@ -45,8 +49,7 @@ impl Lookahead {
                 self.seen = index;
             }
         }
-        self.poll(tables);
-        Ok(())
+        self.poll(tables)
     }
 
     /// For the next entry. All that it has missed stays pinned, so each try comes further than the last.
@@ -61,18 +64,25 @@ impl Lookahead {
         let of_missed = tables.fetch_states(missed.states.iter().map(|name| &name[..]), &pin);
         self.awaited.push_front((index, of_named.max(of_missed)));
         self.pins.push_front((index, pin));
-        self.poll(tables);
-        Ok(())
+        if !missed.ranges.is_empty() {
+            self.ranges.push((index, tables.fetch_missed_ranges(&missed.ranges)));
+        }
+        self.poll(tables)
     }
 
     /// Whether this entry should wait. The store wakes the lane when that may have changed.
     pub fn holds_back(&self, index: u64) -> bool {
-        self.awaited.front().is_some_and(|(first, _)| *first <= index)
+        self.awaits_ranges || self.awaited.front().is_some_and(|(first, _)| *first <= index)
     }
 
-    fn poll(&mut self, tables: &mut Tables) {
+    fn poll(&mut self, tables: &mut Tables) -> Result<(), Damaged> {
         while self.awaited.pop_front_if(|(_, ticket)| *ticket <= tables.store.fetched()).is_some() {
         }
+        self.awaits_ranges = match self.ranges.last() {
+            Some((_, fetch)) => !tables.has_fetched(fetch)?,
+            None => false,
+        };
+        Ok(())
     }
 }
 

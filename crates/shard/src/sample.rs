@@ -70,7 +70,7 @@ struct SessionId {
 
 #[derive(Serialize, Deserialize)]
 enum Position {
-    /// How many of the session's states have been given.
+    /// How many of the session's scanned values have been given.
     State(usize),
     Timers(Bytes),
     Sends(Bytes),
@@ -93,9 +93,9 @@ pub struct Samples {
 struct Session {
     id: SessionId,
     used_at: Moment,
-    /// It picks the states of the sample in the background, as most may be on the disk alone.
+    /// It picks the states and the distant timers of the sample in the background, as they are on the disk.
     scan: Option<Box<dyn Scan>>,
-    states: Vec<StoredValue>,
+    scanned: Vec<StoredValue>,
     /// For the states whose schemas the next page needs.
     pin: Pin,
 }
@@ -118,11 +118,11 @@ impl Samples {
         let session = self.session(now, &mut cursor, tables)?;
         let not_ready = Page { items: Vec::new(), next: Some(codec::encode(&cursor)), owned };
         let Some(session) = session else { return Ok(not_ready) };
-        if !session.has_all_states()? {
+        if !session.has_scanned()? {
             return Ok(not_ready);
         }
         let mut sampler = Sampler { cursor, values: Vec::new(), bytes: 0 };
-        let next = sampler.fill(tables, &session.states)?;
+        let next = sampler.fill(tables, &session.scanned)?;
         let Sampler { cursor, mut values, .. } = sampler;
         if !session.fill_in_schemas(tables, &mut values)? {
             return Ok(not_ready);
@@ -148,10 +148,10 @@ impl Samples {
             let mut scan = None;
             if let Position::State(given) = &mut cursor.position {
                 // Another scan picks other states.
-                (scan, *given) = (Some(scan_states(tables)?), 0);
+                (scan, *given) = (Some(scan_disk(tables)?), 0);
             }
-            let (states, pin) = Default::default();
-            self.sessions.push(Session { id, used_at: now, scan, states, pin });
+            let (scanned, pin) = Default::default();
+            self.sessions.push(Session { id, used_at: now, scan, scanned, pin });
         }
         let mut session = self.sessions.iter_mut().find(|it| it.id == id);
         session.iter_mut().for_each(|it| it.used_at = now);
@@ -160,23 +160,12 @@ impl Samples {
 }
 
 impl Session {
-    fn has_all_states(&mut self) -> Result<bool, Damaged> {
+    fn has_scanned(&mut self) -> Result<bool, Damaged> {
         while let Some(scan) = &mut self.scan {
             match scan.next(PAGE_BYTES)? {
                 None => self.scan = None,
                 Some(rows) if rows.is_empty() => return Ok(false),
-                Some(rows) => {
-                    self.states.extend(rows.iter().filter_map(|Row { key, value, .. }| {
-                        let (entity, entity_schema, text) = read_state(key, value)?;
-                        let stored_as = StoredAs::State { schema: entity_schema };
-                        Some(StoredValue {
-                            entity,
-                            entity_schema,
-                            stored_as,
-                            bytes: value.slice_ref(text),
-                        })
-                    }))
-                }
+                Some(rows) => self.scanned.extend(rows.iter().flat_map(values_in)),
             }
         }
         Ok(true)
@@ -201,15 +190,44 @@ impl Session {
     }
 }
 
-fn scan_states(tables: &mut Tables) -> Result<Box<dyn Scan>, Damaged> {
+fn scan_disk(tables: &mut Tables) -> Result<Box<dyn Scan>, Damaged> {
     let (layout, quotas) = (tables.layout()?, Mutex::<Quotas>::default());
-    let is_picked = move |_, key: &[u8], row: &[u8]| {
-        read_state(key, row).is_some_and(|(entity, schema, text)| {
-            let mut quotas = quotas.lock().expect("only the scan's thread takes it");
-            layout.owns(&entity) && quotas.take(&entity, &StoredAs::State { schema }, text.len())
-        })
+    let is_picked = move |table, key: &[u8], row: &[u8]| {
+        let mut quotas = quotas.lock().expect("only the scan's thread takes it");
+        if table == Table::State {
+            return read_state(key, row).is_some_and(|(entity, schema, text)| {
+                layout.owns(&entity)
+                    && quotas.take(&entity, &StoredAs::State { schema }, text.len())
+            });
+        }
+        let own = read_timer(key, row).filter(|timer| layout.owns(&timer.from));
+        let inputs = own.into_iter().flat_map(inputs_of);
+        inputs.filter(|it| quotas.take(&it.entity, &it.stored_as, it.bytes.len())).count() > 0
     };
-    Ok(tables.store.scan_picked(&[Table::State], Arc::new(is_picked)))
+    Ok(tables.store.scan_picked(&[Table::State, Table::Ordered], Arc::new(is_picked)))
+}
+
+fn values_in(Row { table, key, value }: &Row) -> Vec<StoredValue> {
+    if *table == Table::Ordered {
+        return read_timer(key, value).into_iter().flat_map(inputs_of).collect();
+    }
+    Vec::from_iter(read_state(key, value).map(|(entity, entity_schema, text)| {
+        let stored_as = StoredAs::State { schema: entity_schema };
+        StoredValue { entity, entity_schema, stored_as, bytes: value.slice_ref(text) }
+    }))
+}
+
+fn read_timer(key: &[u8], row: &[u8]) -> Option<Timer> {
+    (key.first() == Some(&TimerKey::PREFIX)).then(|| codec::decode(row).ok())?
+}
+
+/// Its input, for each handler that may yet be given it.
+fn inputs_of(Timer { from, send, .. }: Timer) -> impl Iterator<Item = StoredValue> {
+    let readers = [(send.to, send.handler)].into_iter().chain(send.bounce.map(|it| (from, it)));
+    readers.map(move |(entity, handler)| {
+        let (stored_as, bytes) = (StoredAs::Input { handler }, send.body.clone());
+        StoredValue { entity, entity_schema: 0, stored_as, bytes }
+    })
 }
 
 /// An entity, with its state's schema and text. A tombstone has none.
@@ -288,9 +306,8 @@ impl Sampler {
         Ok(portion.next)
     }
 
-    fn timer(&mut self, Timer { from, send, .. }: Timer) {
-        self.input(&send.to, [send.handler], &send.body);
-        self.input(&from, send.bounce, &send.body);
+    fn timer(&mut self, timer: Timer) {
+        inputs_of(timer).for_each(|it| self.offer(&it.entity, it.stored_as, &it.bytes));
     }
 
     fn send(&mut self, Queued { send, .. }: Queued) {

@@ -56,7 +56,7 @@ impl Cluster {
         })
     }
 
-    pub(crate) fn timers(&mut self) -> Option<Vec<TimerInfo>> {
+    pub fn timers(&mut self) -> Option<Vec<TimerInfo>> {
         let ask = |after| List::Timers.page(after, 100);
         self.list(PATIENT, ask, |answer| match answer {
             AdminAnswer::Timers(page) => Some(page),

@@ -164,7 +164,7 @@ impl Plan {
             accounts: pick(dice, &[1, 3, 6, 20]),
             bank_deduplicates: dice.random_ratio(1, 8),
             bank_answers_lookups: seed % 7 < 3,
-            tuning: tuning(dice),
+            tuning: Tuning { distant_delay: distant_delay(seed), ..tuning(dice) },
             latency: micros(dice, &[50, 500, 500, 2000]),
             batching: micros(dice, &[0, 0, 100, 1000]),
             forwards: !seed.is_multiple_of(3),
@@ -227,6 +227,11 @@ impl Plan {
         let is_failover = |trouble| Trouble::FAILOVERS.contains(trouble);
         !self.troubles.is_empty() && self.troubles.iter().all(is_failover)
     }
+}
+
+/// Most timers are distant. The seeds with the longest delay load them well ahead of their time.
+fn distant_delay(seed: u64) -> Duration {
+    Duration::from_millis([0, 0, 1, 20, 400][(seed % 5) as usize])
 }
 
 fn tuning(dice: &mut Dice) -> Tuning {

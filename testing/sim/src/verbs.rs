@@ -308,6 +308,14 @@ impl Cluster {
         self.keepers[keeper.index()].drive.lock().rows_to_lose = Some((shard, K::PREFIX));
     }
 
+    /// The same, for all rows of a table that is read by range.
+    pub fn lose_table(&mut self, keeper: Host, entity: &Entity, table: twinrun_proto::disk::Table) {
+        info!(host = %self.name(keeper), "fault: lost rows");
+        self.note_corrupt(keeper);
+        let shard = self.newest_view().shard_of(entity);
+        self.keepers[keeper.index()].drive.lock().table_to_lose = Some((shard, table));
+    }
+
     /// Ends every fault, and starts every node.
     pub fn calm_down(&mut self) {
         self.stop_twin();

@@ -13,6 +13,10 @@ pub enum DistantStep {
     Begin(Duration),
     /// Moves the distant timers whose raw keys come before this one into the book. `None` moves all.
     Load(Option<Bytes>),
-    /// Deletes the rows of these timers, if they are cancelled.
-    Sweep(Vec<(Entity, TimerId)>),
+    Sweep {
+        /// Their rows are deleted, if they are cancelled.
+        timers: Vec<(Entity, TimerId)>,
+        /// Those of the next sweep, for which each replica begins to read its disk.
+        next: Vec<TimerId>,
+    },
 }

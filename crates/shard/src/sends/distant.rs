@@ -36,7 +36,10 @@ pub(crate) fn step(cx: &mut Context, step: DistantStep) -> Result<(), Halt> {
             ensure(cx.layout().owned.is_some(), "a load of timers by a shard with no slots")?;
             load(cx, before.unwrap_or(END))?
         }
-        DistantStep::Sweep(timers) => sweep(cx, &timers)?,
+        DistantStep::Sweep { timers, next } => {
+            sweep(cx, &timers)?;
+            cx.tables.fetch_ahead(next.into_iter().map(TimerLocation::keys).collect());
+        }
     }
     Ok(())
 }
@@ -222,7 +225,7 @@ impl Tables {
     }
 
     /// Where a [load](DistantStep::Load) of the fetched timers that are due by `time` ends, and their size.
-    pub fn draft_load(&mut self, fetch: &RangeFetch, time: Timestamp) -> (Option<Bytes>, usize) {
+    pub fn draft_load(&self, fetch: &RangeFetch, time: Timestamp) -> (Option<Bytes>, usize) {
         let mut bytes = 0;
         for (key, value) in self.fetched_rows(fetch) {
             if due_of(key) > time {

@@ -7,17 +7,19 @@ use bytes::Bytes;
 use twinrun_proto::Entity;
 use twinrun_proto::disk::{Damaged, Key, Pin, Table};
 
-use super::Tables;
+use super::{KeyRange, Tables};
 
 /// What an entry or a question has found cold.
 #[derive(Default)]
 pub struct Missed {
     pub states: Vec<Bytes>,
+    /// Of the ordered table.
+    pub ranges: Vec<KeyRange>,
 }
 
 impl Missed {
     pub fn is_empty(&self) -> bool {
-        self.states.is_empty()
+        self.states.is_empty() && self.ranges.is_empty()
     }
 }
 
@@ -59,10 +61,14 @@ impl Tables {
     /// For an item that is about to read many rows, so that it is put off once and not for each.
     pub(crate) fn require<'a>(
         &mut self,
-        rows: impl Iterator<Item = (Table, &'a [u8])>,
+        rows: impl Iterator<Item = (Table, &'a [u8])> + Clone,
     ) -> Result<(), Damaged> {
+        let ordered = rows.clone().filter(|(table, _)| *table == Table::Ordered);
+        let of_ordered = self.require_ordered(ordered.map(|(_, key)| key));
         let states = rows.filter(|(table, _)| *table == Table::State);
-        states.map(|(_, name)| self.require_state(self.hasher.key(name))).fold(Ok(()), Result::and)
+        states
+            .map(|(_, name)| self.require_state(self.hasher.key(name)))
+            .fold(of_ordered, Result::and)
     }
 
     /// The error only ends the entry early. [`ShardState::try_apply`](crate::ShardState::try_apply) goes by

@@ -94,6 +94,8 @@ pub struct Tables {
     hasher: Hasher,
     overlay: Overlay,
     range_copies: Vec<RangeCopy>,
+    /// The newest comes first.
+    fetched_ahead: [Option<RangeFetch>; 2],
     /// Of the rows as the overlay shows them.
     pub sum: Sum,
     /// As it was before the entry that is being applied.
@@ -129,6 +131,7 @@ impl Tables {
             store,
             overlay: Overlay::default(),
             range_copies: Vec::new(),
+            fetched_ahead: Default::default(),
             sum,
             sum_before_entry: sum,
             stored_sum: sum,

@@ -1,9 +1,10 @@
 //! Reads the ordered table, whose rows are on the disk.
 //!
 //! A *fetch* has another thread copy some ranges into memory, and every later write to them updates the copy.
+//! An entry that reads any other range is [put off](crate::ShardState::try_apply) until that has been fetched.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use crate::sum::row_digest;
 pub type KeyRange = Range<Bytes>;
 
 /// Its ranges stay in memory for as long as this is kept.
+#[derive(Clone)]
 pub struct RangeFetch(Arc<()>);
 
 pub(crate) struct RangeCopy {
@@ -25,6 +27,7 @@ pub(crate) struct RangeCopy {
     rows: BTreeMap<Bytes, Option<Bytes>>,
     /// Until it has ended.
     task: Option<Box<dyn Task<RangeRows>>>,
+    is_unlimited: bool,
     /// The last key that it has, if it was cut short.
     last: Option<Bytes>,
 }
@@ -46,13 +49,17 @@ impl RangeCopy {
 
     /// The end of the range that has this key, or else of one before it.
     fn end_for(&self, key: &[u8]) -> Option<&Bytes> {
-        let up_to_key = (std::ops::Bound::Unbounded, std::ops::Bound::Included(key));
+        let up_to_key = (Bound::Unbounded, Bound::Included(key));
         self.ranges.range::<[u8], _>(up_to_key).next_back().map(|(_, end)| end)
+    }
+
+    fn spans(&self, keys: &KeyRange) -> bool {
+        self.end_for(&keys.start).is_some_and(|end| keys.end <= *end)
     }
 
     fn covers(&self, keys: &KeyRange) -> bool {
         self.task.is_none()
-            && self.end_for(&keys.start).is_some_and(|end| keys.end <= *end)
+            && self.spans(keys)
             && self.last.as_ref().is_none_or(|last| keys.end <= after(last))
     }
 }
@@ -62,9 +69,14 @@ pub fn after(key: &[u8]) -> Bytes {
     [key, &[0]].concat().into()
 }
 
+fn only(key: &[u8]) -> KeyRange {
+    Bytes::copy_from_slice(key)..after(key)
+}
+
 impl Tables {
     /// Begins to copy these ranges into memory, or as much of them as a read of about `max_bytes` gives.
     pub(crate) fn fetch_ranges(&mut self, mut keys: Vec<KeyRange>, max_bytes: usize) -> RangeFetch {
+        self.range_copies.retain(|copy| copy.holder.strong_count() > 0);
         keys.retain(|keys| !keys.is_empty());
         keys.sort_by(|a, b| a.start.cmp(&b.start));
         keys.dedup_by(|next, kept| {
@@ -79,34 +91,63 @@ impl Tables {
         let (fetch, ranges) =
             (Arc::new(()), keys.into_iter().map(|it| (it.start, it.end)).collect());
         let (holder, rows) = (Arc::downgrade(&fetch), BTreeMap::new());
-        self.range_copies.push(RangeCopy { holder, ranges, rows, task, last: None });
+        let is_unlimited = max_bytes == usize::MAX;
+        self.range_copies.push(RangeCopy { holder, ranges, rows, task, is_unlimited, last: None });
         RangeFetch(fetch)
     }
 
-    /// The store wakes the lane when this may have changed.
+    /// Whether this fetch and all earlier ones have ended. The store wakes the lane when that may have changed.
     pub(crate) fn has_fetched(&mut self, fetch: &RangeFetch) -> Result<bool, Damaged> {
-        self.copy_of(fetch).poll()
+        let (place, mut have_ended) = (self.place_of(fetch), true);
+        for copy in &mut self.range_copies[..=place] {
+            have_ended &= copy.poll()?;
+        }
+        Ok(have_ended)
+    }
+
+    /// For the ranges that an entry has missed. Some may be on their way already.
+    pub(crate) fn fetch_missed_ranges(&mut self, missed: &[KeyRange]) -> RangeFetch {
+        let is_coming = |keys: &KeyRange| {
+            let mut copies = self.range_copies.iter();
+            copies.any(|copy| copy.is_unlimited && copy.task.is_some() && copy.spans(keys))
+        };
+        self.fetch_ranges(missed.iter().filter(|it| !is_coming(it)).cloned().collect(), usize::MAX)
+    }
+
+    /// For ranges that a later entry will read. They stay until two more have been asked for, so an
+    /// entry that is applied a second time still finds its own.
+    pub(crate) fn fetch_ahead(&mut self, keys: Vec<KeyRange>) {
+        self.fetched_ahead =
+            [Some(self.fetch_ranges(keys, usize::MAX)), self.fetched_ahead[0].take()];
+    }
+
+    pub fn has_fetched_ahead(&mut self) -> Result<bool, Damaged> {
+        self.fetched_ahead[0].clone().map_or(Ok(true), |fetch| self.has_fetched(&fetch))
     }
 
     /// The last key of a fetch that has ended, if it was cut short.
-    pub fn last_fetched(&mut self, fetch: &RangeFetch) -> Option<Bytes> {
+    pub fn last_fetched(&self, fetch: &RangeFetch) -> Option<Bytes> {
         self.copy_of(fetch).last.clone()
     }
 
     /// The agreed rows that a fetch has found, whoever they belong to.
     pub(crate) fn fetched_rows(
-        &mut self,
+        &self,
         fetch: &RangeFetch,
     ) -> impl Iterator<Item = (&Bytes, &Bytes)> {
-        let RangeCopy { rows, last, .. } = &*self.copy_of(fetch);
+        let RangeCopy { rows, last, .. } = self.copy_of(fetch);
         let rows =
             rows.iter().take_while(move |(key, _)| last.as_ref().is_none_or(|it| *key <= it));
         rows.filter_map(|(key, value)| Some((key, value.as_ref()?)))
     }
 
-    fn copy_of(&mut self, fetch: &RangeFetch) -> &mut RangeCopy {
-        let is_held = |it: &&mut RangeCopy| it.holder.as_ptr() == Arc::as_ptr(&fetch.0);
-        self.range_copies.iter_mut().find(is_held).expect("a fetch does not outlive its tables")
+    fn copy_of(&self, fetch: &RangeFetch) -> &RangeCopy {
+        &self.range_copies[self.place_of(fetch)]
+    }
+
+    fn place_of(&self, fetch: &RangeFetch) -> usize {
+        let is_held = |it: &RangeCopy| it.holder.as_ptr() == Arc::as_ptr(&fetch.0);
+        self.range_copies.iter().position(is_held).expect("a fetch does not outlive its tables")
     }
 
     /// Call this before the overlay stores the entries up to `index`.
@@ -140,12 +181,23 @@ impl Tables {
         Ok(rows)
     }
 
+    /// See [`Tables::require`].
+    pub(super) fn require_ordered<'a>(
+        &mut self,
+        keys: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<(), Damaged> {
+        let unchanged =
+            keys.filter(|key| self.overlay.get(Table::Ordered, self.hasher.key(key)).is_none());
+        let ranges = Vec::from_iter(unchanged.map(only));
+        if self.missed.is_some() { self.stored_ranges(&ranges).map(drop) } else { Ok(()) }
+    }
+
     #[cold]
     pub(super) fn ordered_row(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damaged> {
         if let Some(value) = self.overlay.get(Table::Ordered, self.hasher.key(key)) {
             return Ok(value.map(Bytes::copy_from_slice));
         }
-        Ok(self.stored_ranges(&[Bytes::copy_from_slice(key)..after(key)])?.remove(key))
+        Ok(self.stored_ranges(&[only(key)])?.remove(key))
     }
 
     pub(crate) fn range_copy_with(&self, keys: &KeyRange) -> Option<&RangeCopy> {
@@ -154,6 +206,7 @@ impl Tables {
     }
 
     fn stored_ranges(&mut self, ranges: &[KeyRange]) -> Result<BTreeMap<Bytes, Bytes>, Damaged> {
+        self.range_copies.iter_mut().try_for_each(|copy| copy.poll().map(drop))?;
         let (mut rows, mut missed) = (BTreeMap::new(), Vec::new());
         for keys in ranges.iter().filter(|keys| !keys.is_empty()) {
             let Some(copy) = self.range_copy_with(keys) else {
@@ -164,6 +217,11 @@ impl Tables {
             rows.extend(copied.filter_map(|(key, value)| Some((key.clone(), value.clone()?))));
         }
         if !missed.is_empty() {
+            if let Some(of_entry) = &mut self.missed {
+                of_entry.ranges.extend(missed);
+                // As with a cold state, nobody is shown this.
+                return Err(Damaged("a range is not in memory".into()));
+            }
             let read = self.store.ranges(Table::Ordered, &missed, usize::MAX)?.rows;
             rows.extend(read.into_iter().map(|row| (row.key, row.value)));
         }

@@ -4,21 +4,24 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinrun_proto::admin::AdminAnswer;
-use twinrun_proto::disk::{Store, TERMS_PER_RECOVERY, Table};
+use twinrun_proto::disk::{LogId, Store, TERMS_PER_RECOVERY, Table};
 use twinrun_proto::lists::{List, ListAsk};
 use twinrun_proto::outcome::{Commit, Ending, Outgoing};
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::timer::TimerId;
 use twinrun_proto::version::Version;
-use twinrun_proto::{Name, Timestamp};
+use twinrun_proto::{Entity, Moment, Name, Seal, Timestamp};
 
 use super::timers::{cancel, commit, fire, ring};
+use crate::Applied;
 use crate::deletion::Search;
-use crate::entry::{DistantStep, Item, ListQuestion};
+use crate::entry::{DistantStep, Entry, Item, ListQuestion};
 use crate::rig::{Rig, account, request};
 use crate::rows::{AfterCut, BookKey, CancelledKey, HorizonKey, LiveTimerKey, TimerKey};
+use crate::sample::Samples;
 use crate::sends::Sending;
+use twinrun_proto::sample::StoredAs;
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -55,7 +58,11 @@ fn load_all(rig: &mut Rig) {
 
 fn sweep(rig: &mut Rig) -> Item {
     let cancelled = rig.state.tables.all::<CancelledKey>().unwrap();
-    Item::Distant(DistantStep::Sweep(cancelled.map(|it| (it.entity, it.id)).collect()))
+    Item::Distant(sweep_of(cancelled.map(|it| (it.entity, it.id)).collect()))
+}
+
+fn sweep_of(timers: Vec<(Entity, TimerId)>) -> DistantStep {
+    DistantStep::Sweep { timers, next: Vec::new() }
 }
 
 fn in_book(rig: &mut Rig) -> Vec<Bytes> {
@@ -144,7 +151,7 @@ fn a_cancelled_timer_is_gone_for_every_reader_whether_or_not_it_has_been_swept()
 fn a_leader_cannot_sweep_a_timer_that_is_not_cancelled() {
     let mut rig = start(MINUTE);
     let [id] = set(&mut rig, "set", [60]);
-    rig.apply(vec![Item::Distant(DistantStep::Sweep(vec![(account("ann"), id)]))]);
+    rig.apply(vec![Item::Distant(sweep_of(vec![(account("ann"), id)]))]);
     assert_eq!(listed(&mut rig), ["60"]);
 }
 
@@ -187,7 +194,7 @@ fn a_replica_that_lacks_a_row_disagrees_with_the_others() {
             }
             let step = match is_load {
                 true => DistantStep::Load(None),
-                false => DistantStep::Sweep(vec![(account("ann"), id)]),
+                false => sweep_of(vec![(account("ann"), id)]),
             };
             let sends = Vec::from_iter((!is_load).then(|| id.cancellation(account("ann"))));
             let commit = Commit { sends, ..rig.commit(&account("ann")) };
@@ -245,4 +252,27 @@ fn a_fetched_range_follows_the_writes_that_come_after_its_fetch() {
     set(&mut rig, "after", [90]);
     load_all(&mut rig);
     assert_eq!(in_book(&mut rig), ["70", "80", "90"]);
+}
+
+#[test]
+fn an_entry_that_reads_a_range_is_put_off_until_that_is_fetched() {
+    let mut rig = start(MINUTE);
+    set(&mut rig, "set", [60]);
+    let (id, mut data) = (LogId { term: 1, index: rig.state.applied() + 1 }, Vec::new());
+    let items = vec![Item::Distant(DistantStep::Load(None))];
+    Entry { version: rig.version, at: rig.now, items }.encode_into(&mut data);
+    let mut apply =
+        || rig.state.try_apply((id, Seal(0)), &data, false).unwrap().map(Applied::digest);
+    let [None, Some(digest)] = [apply(), apply()] else { panic!("it is not put off once") };
+    rig.state.roll_back(id.index - 1);
+    assert_eq!(rig.state.apply((id, Seal(0)), &data, false).unwrap().digest(), digest);
+}
+
+#[test]
+fn a_new_build_is_given_the_inputs_of_distant_timers() {
+    let mut rig = start(MINUTE);
+    set(&mut rig, "set", [60, 1]);
+    let page = Samples::default().page(Moment(0), 1, &mut rig.state.tables, &[]).unwrap();
+    let inputs = page.items.into_iter().filter(|it| matches!(it.stored_as, StoredAs::Input { .. }));
+    assert_eq!(Vec::from_iter(inputs.map(|it| it.bytes)), ["60", "1"]);
 }

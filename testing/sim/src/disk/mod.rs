@@ -16,12 +16,13 @@ use rand::seq::IteratorRandom;
 use twinrun_keeper::arrival::Home;
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{
-    Ballot, Damaged, Disk, LogEntry, LogWrite, Memory, Opened, Row, Store, StoreFork, Task,
+    Ballot, Damaged, Disk, LogEntry, LogWrite, Memory, Opened, Row, Store, StoreFork, Table, Task,
     Tombstone,
 };
 use twinrun_proto::view::View;
 use twinrun_replication::{Lineage, entry};
 use twinrun_shard::entry::Entry;
+use twinrun_shard::rows::{BookKey, TimerKey};
 
 use self::store::{Checkpoint, Loading, Rows, VirtualStore};
 use crate::Dice;
@@ -207,6 +208,12 @@ impl Image {
         self.shards.get(&shard).map_or(0, |shard| shard.ballot.term)
     }
 
+    /// How many timers its checkpoints have that a keeper would hold in memory.
+    pub fn timers_in_books(&self) -> usize {
+        let keys = self.shards.values().flat_map(|shard| shard.rows.keys(Table::Metadata));
+        keys.filter(|key| key[0] == TimerKey::PREFIX).count()
+    }
+
     /// Adds a shard as a restore does.
     pub(crate) fn fill(&mut self, shard: ShardId, head: Bytes, rows: &[Row], log: Vec<LogWrite>) {
         self.shards
@@ -249,6 +256,8 @@ pub(crate) struct Drive {
     pub checkpoints_to_spoil: u32,
     /// When this shard's store next lists rows, it has lost those of the book with this prefix.
     pub rows_to_lose: Option<(ShardId, u8)>,
+    /// When this shard's store next reads a range of this table, it has lost all that table's rows.
+    pub table_to_lose: Option<(ShardId, Table)>,
     /// Each shard's [`Image::election_term`] when its replica was last opened.
     pub elections_found: BTreeMap<ShardId, u64>,
     /// How long each lane's latest sync takes.

@@ -36,6 +36,10 @@ impl Rows {
         tables.flat_map(|(table, rows)| rows.values().flatten().map(move |value| (table, value)))
     }
 
+    pub fn keys(&self, table: Table) -> impl Iterator<Item = &Bytes> {
+        self.0[table as usize].keys()
+    }
+
     pub fn damage(&mut self, damage: Damage, dice: &mut Dice) {
         let table = &mut self.0[dice.random_range(0..Table::ALL.len())];
         let Some((key, Ok(value))) = table.iter().choose(dice) else { return };
@@ -199,12 +203,9 @@ impl Store for VirtualStore {
         &mut self,
         table: Table,
         keys: &[Range<Bytes>],
-        max_bytes: usize,
+        _: usize,
     ) -> Result<RangeRows, Damaged> {
-        let rows = &self.rows.0[table as usize];
-        rows_in_ranges(keys, max_bytes, |first| {
-            rows.range(first.clone()..).map(|it| row(table, it))
-        })
+        panic!("a lane waits for the disk to read {keys:?} of {table:?}")
     }
 
     fn ranges_apart(
@@ -213,7 +214,12 @@ impl Store for VirtualStore {
         keys: &[Range<Bytes>],
         max_bytes: usize,
     ) -> Box<dyn Task<RangeRows>> {
-        let (drive, found) = (self.drive.clone(), Some(self.ranges(table, keys, max_bytes)));
+        let rows = &mut self.rows.0[table as usize];
+        if self.drive.lock().table_to_lose.take_if(|it| *it == (self.shard, table)).is_some() {
+            rows.clear();
+        }
+        let from = |first: &Bytes| rows.range(first.clone()..).map(|it| row(table, it));
+        let (drive, found) = (self.drive.clone(), Some(rows_in_ranges(keys, max_bytes, from)));
         let polls_left = drive.lock().salt().0 % 4;
         Box::new(RangeRead { drive, found, polls_left })
     }

@@ -10,6 +10,7 @@ mod counters;
 mod dated_keys;
 mod directory_restarts;
 mod disasters;
+mod distant_timers;
 mod effects;
 mod elections;
 mod exports;

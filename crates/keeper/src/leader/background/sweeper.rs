@@ -1,5 +1,9 @@
 //! Has the rows of cancelled distant timers deleted. Their commits did not wait for that.
+//!
+//! Each sweep names the timers of the next, which follows once the leader has read their rows. The
+//! other replicas read theirs in the same time, so the entries behind a sweep seldom wait for a disk.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,13 +11,13 @@ use twinrun_proto::Moment;
 use twinrun_proto::disk::Damaged;
 use twinrun_shard::Portion;
 use twinrun_shard::entry::{DistantStep, Item};
-use twinrun_shard::rows::CancelledKey;
+use twinrun_shard::rows::{Cancelled, CancelledKey};
 
 use crate::leader::context::Context;
 
-/// The entries behind a sweep wait while the replicas search their disks for so many timers.
-const BATCH: usize = 256;
-/// Cancellations gather for this long, so that few entries wait for a disk.
+/// Bounds how long one sweep takes to apply.
+const BATCH: usize = 512;
+/// Cancellations gather for this long, so that few entries have a sweep.
 const GATHER_FOR: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
@@ -22,8 +26,10 @@ pub struct Sweeper {
     next_pass: Moment,
     /// The raw key after which the pass goes on, while one is under way.
     after: Option<Bytes>,
-    /// The number of the entry with the last sweep, until that is proven.
-    unproven: Option<u64>,
+    /// Those that the last sweep has named, by their raw keys.
+    named: BTreeMap<Bytes, Cancelled>,
+    /// The number of the entry with that sweep, until it is proven and the named rows have been read.
+    awaited: Option<u64>,
 }
 
 impl Sweeper {
@@ -32,7 +38,11 @@ impl Sweeper {
     }
 
     pub fn poll(&mut self, cx: &mut Context) -> Result<(), Damaged> {
-        self.unproven.take_if(|entry| *entry < cx.proposal.proven());
+        if self.awaited.is_some_and(|it| it < cx.proposal.proven())
+            && cx.tables.has_fetched_ahead()?
+        {
+            self.awaited = None;
+        }
         if cx.now() < self.next_wake() {
             return Ok(());
         }
@@ -40,22 +50,26 @@ impl Sweeper {
             self.next_pass = Moment::NEVER;
             Bytes::new()
         });
-        let Portion { rows, next, .. } = cx.tables.portion::<CancelledKey>(&after, BATCH)?;
+        let Portion { mut rows, next, .. } = cx.tables.portion::<CancelledKey>(&after, BATCH)?;
         self.after = next;
-        if !rows.is_empty() {
-            let bytes = rows.iter().map(|(key, _)| key.len()).sum();
-            let timers = rows.into_iter().map(|(_, it)| (it.entity, it.id)).collect();
-            cx.proposal.push_sized(Item::Distant(DistantStep::Sweep(timers)), bytes);
-            self.unproven = Some(cx.proposal.next_entry());
+        rows.retain(|(key, _)| !self.named.contains_key(key));
+        let swept = std::mem::replace(&mut self.named, rows.into_iter().collect());
+        if !swept.is_empty() || !self.named.is_empty() {
+            let bytes = swept.keys().map(Bytes::len).sum();
+            let timers = swept.into_values().map(|it| (it.entity, it.id)).collect();
+            let next = self.named.values().map(|it| it.id).collect();
+            cx.proposal.push_sized(Item::Distant(DistantStep::Sweep { timers, next }), bytes);
+            self.awaited = Some(cx.proposal.next_entry());
         }
         Ok(())
     }
 
     pub fn next_wake(&self) -> Moment {
-        match (self.unproven, &self.after) {
-            (Some(_), _) => Moment::NEVER,
-            (None, Some(_)) => Moment::default(),
-            (None, None) => self.next_pass,
+        let only_named_are_left = self.next_pass == Moment::NEVER && !self.named.is_empty();
+        match self.awaited {
+            Some(_) => Moment::NEVER,
+            None if self.after.is_some() || only_named_are_left => Moment::default(),
+            None => self.next_pass,
         }
     }
 }

@@ -76,7 +76,8 @@ fn a_cancellation_that_has_not_been_swept_moves_with_its_timer() {
     assert!(shards.commit(PARENT, &moves, "cancel", vec![id.cancellation(moves.clone())]));
     shards.finish();
     for shard in [PARENT, CHILD] {
-        assert!(shards.apply(shard, Item::Distant(DistantStep::Sweep(vec![(moves.clone(), id)]))));
+        let sweep = DistantStep::Sweep { timers: vec![(moves.clone(), id)], next: Vec::new() };
+        assert!(shards.apply(shard, Item::Distant(sweep)));
     }
     assert_eq!(shards.loaded(), [1, 0]);
 }

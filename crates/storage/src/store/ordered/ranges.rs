@@ -8,6 +8,7 @@ use bytes::Bytes;
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, RangeRows, Row, RowFn, Table, Task};
 
+use super::filter::shared_stem;
 use super::{Change, Changes, Newest, changes_from};
 use crate::Wake;
 use crate::store::changes;
@@ -17,6 +18,8 @@ use crate::threads::Worker;
 
 /// A reader starts all its reads before it waits for any, so a few keep a disk's queue full.
 const READERS: usize = 4;
+/// How much of a run one read takes, unless its range is within one stem and so is likely to be short.
+const AHEAD_BYTES: u64 = if cfg!(test) { 500 } else { 32 << 10 };
 
 /// All that a read needs of a store.
 pub struct Ranges {
@@ -68,7 +71,9 @@ impl Ranges {
                     _ => sources.push(source),
                 }
             }
-            let older: Changes = Box::new(changes_from(sources, &keys.start, 0)?);
+            let ahead_bytes =
+                if shared_stem(&keys.start, &keys.end).is_some() { 0 } else { AHEAD_BYTES };
+            let older: Changes = Box::new(changes_from(sources, &keys.start, ahead_bytes)?);
             for change in Newest::of(vec![older, Box::new(recent.iter().cloned().map(Ok))])? {
                 let change = change?;
                 if change.0 >= keys.end {

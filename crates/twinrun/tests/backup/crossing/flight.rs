@@ -13,6 +13,7 @@ use twinrun_mocks::{Server, bank};
 use twinrun_specimens::routed::{Coin, Hop};
 
 use super::books::{self, coin_of};
+use super::calendars;
 use super::journeys::Journey;
 use super::prices;
 use crate::calls::balanced_tokens;
@@ -95,6 +96,7 @@ impl Flight {
         let mut held = Journey::all("held", 2);
         held.retain(|it| it.coin.route != [Hop::InlinePayout]);
         self.launch(site, held);
+        calendars::plan(site);
         self.assert_whole(site);
     }
 
@@ -143,6 +145,7 @@ impl Flight {
         self.assert_whole(site);
         prices::assert_agreed(site);
         prices::revise(site);
+        calendars::call_off(site);
         for handler in RECEIVING_HANDLERS.iter().chain([&OUTCOME_HANDLER]) {
             site.run(&format!("handler resume {handler}"));
         }

@@ -8,6 +8,7 @@
 #[path = "../../handlers/another_build.rs"]
 mod another_build;
 mod books;
+mod calendars;
 mod flight;
 mod journeys;
 mod prices;
