@@ -39,6 +39,19 @@ For the same reason a timer stays in the book if a note already cancels its ID.
 
 The delay is logged by each leader whose setting differs from the shard's row. That item is also the gate of the version, and it lets the simulator make nearly every timer distant.
 
+## Names
+
+A listing scanned every state of the cluster, and again every book, to check the rows against the shard's sum. Ten times the accounts made a listing of the same 111 names cost about ten times as much.
+
+| Option | Verdict |
+| --- | --- |
+| Agreed rows beside the timers | No. The entities of earlier releases would need a logged pass, with two searches for each, and a proof that it had missed none. |
+| Derive them in the background, and have a listing wait | No. A page is an item of the log, so a follower that was still deriving would hold up every payment behind it. A fork in that time would need the same care. |
+| **The store writes a name with its state, and derives the old ones before a lane has it** | **Chosen.** A store is never without its names. A snapshot, a restore and a split need no code for them. |
+
+A store compares the old state in its cache with the new one, so a payment to an existing account writes no name. If the old one has left the cache, it writes the name again.
+The cached scans, their numbers in the cursor and the round trip that began each scan are gone.
+
 ## For indexes
 
 An index's rows can go under the first byte `i`, with `Tables::fetch_ranges` on the leader and `Tables::ordered_rows` in an item. `OrderedRow` must then say which entity each belongs to, and splits, backups and the scrub need nothing more.

@@ -80,7 +80,7 @@ impl Content {
                 let id = id.try_into().map_err(|_| damaged("is not an ID"))?;
                 Ok(Self::Id(InvocationId(id)))
             }
-            Table::History => Ok(Self::Other),
+            Table::History | Table::Names => Ok(Self::Other),
             Table::Ordered => Ok(match OrderedRow::decode(key, value)? {
                 OrderedRow::Timer(timer) => Self::Timer(timer),
                 OrderedRow::Location(_) => Self::Other,

@@ -90,7 +90,6 @@ pub enum ShardAsk {
     Relocate(crate::Sealed<commits::Relocation>),
     /// From a keeper: copies of the directory's records, which backups would otherwise lack.
     KeepAudit(Vec<AuditRecord>),
-    Names(crate::listing::NamesAsk),
     /// A page of a count of the entities that a build cannot read.
     Census {
         census: crate::Sealed<Census>,
@@ -208,7 +207,7 @@ pub enum AdminAnswer {
     /// The commits are in the archive, and this is the question for it.
     Cold(Box<crate::Sealed<commits::ColdAsk>>),
     Audit(Page<AuditRecord>),
-    Names(crate::Sealed<crate::listing::NamesAnswer>),
+    Names(crate::listing::Names),
     Census(Page<Unreadable>),
     /// How many invocations the fence's builds are to resume here, and how many shards this one knows of.
     Fenced {

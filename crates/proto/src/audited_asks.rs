@@ -96,7 +96,7 @@ fn of_shard_ask(ask: &ShardAsk) -> Option<Description> {
         // These come from workers and from archivers.
         Report(_) | Claims(..) | Relocate(_) | LastCut(_) => return None,
         // These only read.
-        List(_) | Estimate(_) | CatchUp | Names(_) | Past(_) | WatchFeed(_) | Slots => return None,
+        List(_) | Estimate(_) | CatchUp | Past(_) | WatchFeed(_) | Slots => return None,
         Sample { .. } | Census { .. } | Resumptions(_) => return None,
         // This is part of the check of a change of builds, which the directory records.
         Fence(_) => return None,

@@ -15,7 +15,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::listing::FirstKeys;
 use crate::time::Date;
 use crate::{Name, ShardId, Timestamp};
 
@@ -190,6 +189,9 @@ pub enum Table {
     DatedIds,
     /// Distant timers. Hundreds of millions of rows that stay on the disk, and are read by [range](Store::ranges).
     Ordered,
+    /// An empty row under the key of each state that [is listed](crate::listing::name_row). It is ordered too.
+    /// Each store keeps it up by itself as states are written, so it is in no scan and no shard's sum.
+    Names,
 }
 
 /// A key's *stem* is this many of its first bytes. Within one stem, a range of an ordered table costs about one
@@ -198,12 +200,22 @@ pub const STEM_BYTES: usize = 9;
 
 impl Table {
     /// In the order of their discriminants, which index the arrays that have an item for each.
-    pub const ALL: [Self; 6] =
-        [Self::State, Self::Ids, Self::Metadata, Self::History, Self::DatedIds, Self::Ordered];
+    pub const ALL: [Self; 7] = [
+        Self::State,
+        Self::Ids,
+        Self::Metadata,
+        Self::History,
+        Self::DatedIds,
+        Self::Ordered,
+        Self::Names,
+    ];
+
+    /// Those that log entries write, and that the shard's sum covers.
+    pub const AGREED: [Self; 6] = *Self::ALL.first_chunk().expect("they come first");
 
     /// Whether its rows are on the disk in the order of their keys.
     pub fn is_ordered(self) -> bool {
-        self == Self::Ordered
+        matches!(self, Self::Ordered | Self::Names)
     }
 
     /// Whether each key begins with a big-endian [`Date`], by which its row [expires](Store::expire).
@@ -377,11 +389,10 @@ pub trait Store: Send {
         0
     }
 
-    /// Every row as it is now, once each, in any order, unaffected by later puts.
+    /// Every row of the [agreed tables](Table::AGREED) as it is now, once each, in any order, unaffected by later puts.
     fn scan(&mut self) -> Box<dyn Scan>;
 
-    /// As [`Store::scan`], for the picked rows of `tables`, which may be [`Table::Metadata`], [`Table::State`] and
-    /// [`Table::Ordered`].
+    /// As [`Store::scan`], for the picked rows of `tables`, which a store may read without the others.
     fn scan_picked(&mut self, tables: &[Table], is_picked: RowFn<bool>) -> Box<dyn Scan> {
         let mut rows = Vec::new();
         let rows = visit_all(self.scan(), |row| {
@@ -393,22 +404,16 @@ pub trait Store: Send {
         Box::new(Finished(Some(rows)))
     }
 
-    /// About `max_bytes` of the lowest keys among the picked rows of [`Table::State`], as they are now.
-    fn first_keys(&mut self, is_picked: RowFn<bool>, max_bytes: usize) -> Box<dyn Task<FirstKeys>> {
-        let mut first = FirstKeys::new(max_bytes);
-        let states = self.scan_picked(&[Table::State], is_picked);
-        let visited = visit_all(states, |row| {
-            first.offer(&row.key);
-        });
-        Box::new(Finished(Some(visited.map(|()| first.sorted()))))
-    }
-
     /// Keeps the rows as they are now for [`Disk::stage_fork`], and copies none.
     fn fork(&mut self) -> StoreFork;
 
     /// Adds up a number for each row of these tables as it is now, with wrapping.
     fn add_up(&mut self, tables: &[Table], term: RowFn<u64>) -> Box<dyn Task<u64>> {
-        Box::new(ScannedSum { scan: self.scan(), tables: tables.into(), term, sum: 0 })
+        Box::new(ScannedSum {
+            scan: self.scan_picked(tables, Arc::new(|_, _, _| true)),
+            term,
+            sum: 0,
+        })
     }
 
     /// Lets the store drop the rows that `is_unwanted` picks, whenever it likes. Until it has, reads
@@ -568,7 +573,6 @@ impl Scan for Finished<Vec<Row>> {
 /// [`Store::add_up`] for a store that has no threads of its own.
 struct ScannedSum {
     scan: Box<dyn Scan>,
-    tables: Vec<Table>,
     term: RowFn<u64>,
     sum: u64,
 }
@@ -576,8 +580,7 @@ struct ScannedSum {
 impl Task<u64> for ScannedSum {
     fn poll(&mut self) -> Result<Option<u64>, Damaged> {
         let Some(rows) = self.scan.next(1 << 20)? else { return Ok(Some(self.sum)) };
-        for Row { table, key, value } in rows.iter().filter(|row| self.tables.contains(&row.table))
-        {
+        for Row { table, key, value } in &rows {
             self.sum = self.sum.wrapping_add((self.term)(*table, key, value));
         }
         Ok(None)

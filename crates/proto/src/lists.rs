@@ -31,6 +31,7 @@ pub enum ListAsk {
     Effect(EffectKey),
     /// The settlement of this effect that a later one has replaced, if any.
     FirstSettlement(EffectKey),
+    Names(crate::listing::NamesAsk),
 }
 
 /// The answer to the question with this [seal](ListAsk::seal).
@@ -53,11 +54,13 @@ impl ListAsk {
         Seal::of(&(self, nonce))
     }
 
-    /// Whether a handler's commit can change the answer.
+    /// Whether the answer must wait for the parts of atomic calls, as a handler's commit can change it.
     pub fn shows_commits(&self) -> bool {
         match self {
             Self::Effect(_) => true,
             Self::FirstSettlement(_) => false,
+            // The answer itself names the entities whose commits may be on their way.
+            Self::Names(_) => false,
             Self::Page { list: List::Effects(_) | List::ParkedSends | List::Timers, .. } => true,
             Self::Page { list: List::Interventions | List::Audit(_) | List::Loans, .. } => false,
         }

@@ -132,7 +132,8 @@ fn scope_needed(ask: &Ask) -> Scope {
                     ListAsk::Page { list: List::Effects(_) | List::ParkedSends, .. }
                     | ListAsk::Page { list: List::Interventions | List::Timers, .. }
                     | ListAsk::Effect(_)
-                    | ListAsk::FirstSettlement(_) => Scope::Read,
+                    | ListAsk::FirstSettlement(_)
+                    | ListAsk::Names(_) => Scope::Read,
                 }
             }
             AdminAsk::Export(..) | AdminAsk::Shard(_, ShardAsk::CatchUp) => Scope::Feed,
@@ -143,8 +144,7 @@ fn scope_needed(ask: &Ask) -> Scope {
                 _,
                 ShardAsk::Slots
                 | ShardAsk::Past(PastAsk::History(_) | PastAsk::Spans(_) | PastAsk::Deleted(_))
-                | ShardAsk::Past(PastAsk::Erasable)
-                | ShardAsk::Names(_),
+                | ShardAsk::Past(PastAsk::Erasable),
             ) => Scope::Read,
             _ => Scope::Admin,
         },

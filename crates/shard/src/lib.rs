@@ -30,6 +30,7 @@ mod lookahead;
 mod lost_keys;
 mod lost_time;
 pub mod migration;
+mod names;
 mod output;
 mod policies;
 mod rejections;
@@ -62,9 +63,9 @@ pub use head::Head;
 use in_place::{Decoded, EntryRef, ItemRef};
 pub use keys::{floor_after_restore, paddings_of};
 pub use lookahead::Lookahead;
+pub use names::NamesCheck;
 use output::Output;
 pub use output::{Answer, AnyStatement, AttemptResult, Lost, Note};
-pub use selection::FirstNames;
 pub use sum::Sum;
 pub use tables::{
     AwaitingStates, FoundBase, Portion, RangeFetch, Tables, WARM_KEYS, decode_state, due_buckets,

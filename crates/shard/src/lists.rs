@@ -49,6 +49,9 @@ impl ListQuestion {
                 let found = tables.get(&key)?.map(|row| self.describe_effect(row));
                 return Ok(found.map_or_else(no_such_effect, AdminAnswer::Effect));
             }
+            ListAsk::Names(ask) => {
+                return tables.names(&ask, self.through.as_ref()).map(AdminAnswer::Names);
+            }
             ListAsk::FirstSettlement(key) => {
                 let first = |row: EffectRow| row.first_settlement().cloned();
                 let found = tables.get(&key)?.map(first);

@@ -64,8 +64,8 @@ impl Lookahead {
         let of_missed = tables.fetch_states(missed.states.iter().map(|name| &name[..]), &pin);
         self.awaited.push_front((index, of_named.max(of_missed)));
         self.pins.push_front((index, pin));
-        if !missed.ranges.is_empty() {
-            self.ranges.push((index, tables.fetch_missed_ranges(&missed.ranges)));
+        for (table, keys) in &missed.ranges {
+            self.ranges.push((index, tables.fetch_missed_ranges(*table, keys)));
         }
         self.poll(tables)
     }

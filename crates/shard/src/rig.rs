@@ -12,6 +12,7 @@ use twinrun_proto::disk::{
 };
 use twinrun_proto::effect::Effect;
 use twinrun_proto::fault::Faults;
+use twinrun_proto::listing::name_row;
 use twinrun_proto::outcome::{AttemptId, Commit, Crew, Ending, Execution, Member, Outcome};
 use twinrun_proto::proof::{Agreement, Place, Proof};
 use twinrun_proto::request::{Origin, Record, Request, Subject};
@@ -210,6 +211,12 @@ impl Store for MemoryStore {
     ) -> Result<RangeRows, Damaged> {
         rows_in_ranges(keys, max_bytes, |first| {
             let mut rows = self.rows();
+            if table == Table::Names {
+                rows.retain(|row| {
+                    row.table == Table::State && name_row(Some(&row.value)).is_some()
+                });
+                rows.iter_mut().for_each(|row| (row.table, row.value) = (table, Bytes::new()));
+            }
             rows.retain(|row| row.table == table && row.key >= first);
             rows.into_iter().map(Ok)
         })

@@ -1,21 +1,18 @@
-//! Picks the rows that listings and exports read. The store's own threads do the reading.
+//! Picks the rows that exports read. The store's own threads do the reading.
 //!
 //! Nothing is given out until a second pass over the same rows has found them to be the agreed ones.
 
 use std::sync::Arc;
 
-use twinrun_proto::cursor::Cursor;
-use twinrun_proto::deletion::TOMBSTONE;
 use twinrun_proto::disk::{Damaged, Row, Scan, Table, Task};
-use twinrun_proto::listing::{END_OF_OPENING, FirstKeys, NamesAsk};
+use twinrun_proto::listing::END_OF_OPENING;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::PendingSend;
-use twinrun_proto::{Entity, Name, codec};
+use twinrun_proto::{Name, codec};
 
-use crate::in_place;
 use crate::rows::{
-    BatchKey, BookKey, Delegation, DelegationKey, InboundKey, LiveTimerKey, Loan, LoanKey,
-    OutboundKey, Queued, QueuedKey, ReleasedKey, Timer, TimerKey,
+    BatchKey, BookKey, InboundKey, LiveTimerKey, OutboundKey, Queued, QueuedKey, ReleasedKey,
+    Timer, TimerKey,
 };
 use crate::sends::FiredTimers;
 use crate::split::{LayoutKey, Phase, SplittingKey};
@@ -87,57 +84,6 @@ impl Tables {
             || self.get_agreed(&LayoutKey).ok().flatten().is_some_and(|it| it.owned.is_none())
             || self.layout().is_ok_and(|it| it.owned.is_none())
     }
-
-    /// The first of the agreed entities that `ask` selects.
-    pub fn first_names(
-        &mut self,
-        ask: &NamesAsk,
-        max_bytes: usize,
-    ) -> Result<Box<dyn Task<FirstNames>>, Damaged> {
-        let (layout, ask) = (self.layout()?, ask.clone());
-        let is_selected = move |name: &[u8]| {
-            name.starts_with(ask.prefix.as_bytes())
-                && name > ask.after.as_bytes()
-                && str::from_utf8(name).is_ok_and(|name| layout.owns_name(name))
-        };
-        let is_wanted = is_selected.clone();
-        let away = self.gather_checked(move |away: &mut Vec<Entity>, table, key, row| {
-            away.extend(away_entity(table, key, row).filter(|it| is_wanted(it.as_str().as_bytes())))
-        })?;
-        let is_listed = move |_, key: &[u8], row: &[u8]| {
-            is_selected(key)
-                && in_place::record(&mut Cursor(row)).is_none_or(|it| it.schema != TOMBSTONE)
-        };
-        let stored = self.store.first_keys(Arc::new(is_listed), max_bytes);
-        Ok(Box::new(NamesScan { away: Err(away), stored }))
-    }
-}
-
-pub struct FirstNames {
-    pub stored: FirstKeys,
-    /// These are not among them, but another shard may have decided their first commit.
-    pub undecided: Vec<Entity>,
-}
-
-struct NamesScan {
-    /// The pass that checks the rows, until it has ended.
-    away: Result<Vec<Entity>, Box<dyn Task<Vec<Entity>>>>,
-    stored: Box<dyn Task<FirstKeys>>,
-}
-
-impl Task<FirstNames> for NamesScan {
-    fn poll(&mut self) -> Result<Option<FirstNames>, Damaged> {
-        if let Err(check) = &mut self.away
-            && let Some(away) = check.poll()?
-        {
-            self.away = Ok(away);
-        }
-        let Ok(away) = &mut self.away else { return Ok(None) };
-        Ok(self.stored.poll()?.map(|stored| {
-            away.retain(|it| !stored.contains(it.as_str().as_bytes()));
-            FirstNames { stored, undecided: std::mem::take(away) }
-        }))
-    }
 }
 
 struct ExportScan {
@@ -182,16 +128,4 @@ impl Scan for ExportScan {
 
 fn queued_send(row: &[u8]) -> Option<PendingSend> {
     codec::decode::<Queued>(row).ok().map(|it| it.send)
-}
-
-/// The entity that this row shows to be lent, or to have delegated an invocation. A row that does not
-/// decode fails the check of its pass.
-fn away_entity(table: Table, key: &[u8], row: &[u8]) -> Option<Entity> {
-    match (table, *key.first()?) {
-        (Table::Metadata, LoanKey::PREFIX) => codec::decode(row).ok().map(|it: Loan| it.entity),
-        (Table::Metadata, DelegationKey::PREFIX) => {
-            codec::decode(row).ok().map(|it: Delegation| it.request.subject.entity)
-        }
-        _ => None,
-    }
 }

@@ -177,11 +177,12 @@ impl Cluster {
         self.erase_soon_unless_ordered();
         self.await_calls();
         let reads = (0..=count / CALLS_PER_LOCKER + 3).map(|it| Question::Read(entity_of(it)));
-        let (mut coins, mut deleted) = (0, Vec::new());
+        let (mut coins, mut deleted, mut stored) = (0, Vec::new(), Vec::new());
         for (locker, read) in self.ask(PATIENT, reads).into_iter().enumerate() {
             let Ok(Answer::State(record)) = read else {
                 return Err(unfinished(read, "a locker cannot be read"));
             };
+            stored.extend(record.iter().filter(|it| !it.is_tombstone()).map(|_| entity_of(locker)));
             if record.as_ref().is_some_and(|it| it.is_deleted()) {
                 deleted.push(locker);
             } else if self.record.lockers.deleted.contains_key(&locker) && !is_restored {
@@ -192,6 +193,11 @@ impl Cluster {
         }
         if coins != 0 {
             return Err(wrong(format!("the lockers' coins add up to {coins}")));
+        }
+        stored.sort_by(|a, b| a.as_str().cmp(b.as_str()));
+        let listed = self.names(&format!("{}/", entity_of(0).kind()));
+        if listed.as_ref() != Some(&stored) {
+            return Err(wrong(format!("the lockers {stored:?} are listed as {listed:?}")));
         }
         self.check_erased(&deleted)
     }

@@ -12,9 +12,10 @@ use twinrun_proto::admin::{
     ShardAsk, TimerInfo,
 };
 use twinrun_proto::effect::{EffectKey, Settlement};
+use twinrun_proto::listing::{Names, NamesAsk};
 use twinrun_proto::lists::{List, ListAsk};
 use twinrun_proto::stream::SendId;
-use twinrun_proto::{Sealed, ShardId};
+use twinrun_proto::{Entity, Sealed, ShardId};
 
 use crate::Cluster;
 use crate::hosts::{Job, Purpose};
@@ -62,6 +63,22 @@ impl Cluster {
             AdminAnswer::Timers(page) => Some(page),
             _ => None,
         })
+    }
+
+    /// Of the entities with this prefix, in order.
+    pub fn names(&mut self, prefix: &str) -> Option<Vec<Entity>> {
+        let ask = |after: Bytes| {
+            let (prefix, after) = (prefix.into(), String::from_utf8_lossy(&after).into());
+            ShardAsk::List(ListAsk::Names(NamesAsk { prefix, after, limit: PAGE }))
+        };
+        let mut names = self.list(PATIENT, ask, |answer| match answer {
+            AdminAnswer::Names(Names { stored, last, owned, .. }) => {
+                Some(Page { items: stored, next: last.map(Bytes::from), owned })
+            }
+            _ => None,
+        })?;
+        names.sort_by(|a, b| a.as_str().cmp(b.as_str()));
+        Some(names)
     }
 
     pub(crate) fn effect(&mut self, key: EffectKey) -> Option<AdminAnswer> {

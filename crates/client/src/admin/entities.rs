@@ -8,7 +8,8 @@ use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
-use twinrun_proto::listing::{Names, NamesAnswer, NamesAsk};
+use twinrun_proto::listing::{Names, NamesAsk};
+use twinrun_proto::lists::ListAsk;
 use twinrun_proto::names::{check_identifier, check_key};
 use twinrun_proto::request::Record;
 use twinrun_proto::{Entity, ShardId};
@@ -31,9 +32,16 @@ pub struct EntityPage {
 
 #[derive(Serialize, Deserialize)]
 struct Cursor {
-    listing: u64,
     prefix: String,
     after: String,
+}
+
+impl Cursor {
+    fn parse(text: &str) -> Result<Self, Error> {
+        // Up to release 0.6, it began with the number of its listing.
+        let numbered = |(_, prefix, after): (u64, _, _)| Self { prefix, after };
+        parse_cursor(text).or_else(|_| parse_cursor(text).map(numbered))
+    }
 }
 
 impl Client {
@@ -52,10 +60,10 @@ impl Client {
             check_key("prefix", prefix)?;
         }
         let prefix = format!("{kind}/{prefix}");
-        let at = match cursor.map(parse_cursor::<Cursor>).transpose()? {
+        let at = match cursor.map(Cursor::parse).transpose()? {
             Some(at) if at.prefix == prefix => at,
             Some(_) => return Err(Error::bad_request("the cursor is for another type or prefix")),
-            None => Cursor { listing: rand::random(), prefix, after: String::new() },
+            None => Cursor { prefix, after: String::new() },
         };
         let is_at_start = at.after.is_empty();
         let page = self.admin().entity_page(at, limit).await?;
@@ -67,13 +75,12 @@ impl Client {
 }
 
 impl Admin {
-    async fn entity_page(&self, mut at: Cursor, limit: u32) -> Result<EntityPage, Error> {
+    async fn entity_page(&self, at: Cursor, limit: u32) -> Result<EntityPage, Error> {
         let Some(parts) = self.names_of_all_slots(&at, limit).await? else {
             return Ok(EntityPage { entities: Vec::new(), next: Some(show_cursor(&at)) });
         };
         // Beyond the last name of a shard that has more, one of its names could be missing.
-        let end = parts.iter().filter(|it| it.has_more).filter_map(|it| it.stored.last());
-        let end = end.map(Entity::as_str).min();
+        let end = parts.iter().filter_map(|it| it.last.as_deref()).min();
         let is_covered = |entity: &&Entity| end.is_none_or(|end| entity.as_str() <= end);
         let undecided = parts.iter().flat_map(|it| &it.undecided).filter(is_covered);
         let undecided = Vec::from_iter(undecided.cloned());
@@ -89,15 +96,14 @@ impl Admin {
         );
         entities.sort_by(|a, b| a.as_str().cmp(b.as_str()));
         entities.dedup();
-        let has_more = end.is_some() || entities.len() > limit as usize;
+        let is_cut = entities.len() > limit as usize;
         entities.truncate(limit as usize);
-        if let Some(last) = entities.last() {
-            at.after = last.as_str().into();
-        }
-        Ok(EntityPage { entities, next: has_more.then(|| show_cursor(&at)) })
+        let last = if is_cut { entities.last().map(Entity::as_str) } else { end };
+        let next = last.map(|last| show_cursor(&Cursor { after: last.into(), ..at }));
+        Ok(EntityPage { entities, next })
     }
 
-    /// `None` if a shard is still scanning.
+    /// `None` if a shard has yet to get its slots.
     async fn names_of_all_slots(
         &self,
         at: &Cursor,
@@ -109,11 +115,9 @@ impl Admin {
             // Names are spread by hash, so a little over its share from each shard nearly fills a page.
             let share = limit.div_ceil(view.slots.count().into());
             let ask = NamesAsk {
-                listing: at.listing,
                 prefix: at.prefix.clone(),
                 after: at.after.clone(),
                 limit: limit.min(share + share / 4 + 16),
-                caught_up: None,
             };
             let asked = view.slots.shards().map(|shard| self.names_of(shard, ask.clone()));
             let Some(parts) = Option::<Vec<_>>::from_iter(try_join_all(asked).await?) else {
@@ -130,16 +134,13 @@ impl Admin {
         }
     }
 
-    async fn names_of(&self, shard: ShardId, mut ask: NamesAsk) -> Result<Option<Names>, Error> {
+    async fn names_of(&self, shard: ShardId, ask: NamesAsk) -> Result<Option<Names>, Error> {
         let began = Instant::now();
         loop {
-            let answer = match self.ask_shard(shard, ShardAsk::Names(ask.clone())).await? {
-                AdminAnswer::Names(sealed) => sealed.open(),
-                other => return Err(unexpected(&other)),
-            };
-            match answer {
-                Some(NamesAnswer::Names(names)) => return Ok(Some(names)),
-                Some(NamesAnswer::CaughtUp(tenure)) => ask.caught_up = Some(tenure),
+            let answer = self.ask_shard(shard, ShardAsk::List(ListAsk::Names(ask.clone()))).await?;
+            let AdminAnswer::Names(names) = answer else { return Err(unexpected(&answer)) };
+            match names.owned {
+                Some(_) => return Ok(Some(names)),
                 _ if began.elapsed() > PAGE_TIME.min(self.client.patience().wait / 2) => {
                     return Ok(None);
                 }

@@ -90,7 +90,7 @@ fn is_about_data(ask: &ShardAsk) -> bool {
         List(ListAsk::Page { list: lists::List::Audit(_), .. }) => false,
         // Only keepers ask these.
         Relocate(_) | KeepAudit(_) | LastCut(_) => false,
-        List(_) | Names(_) | Past(PastAsk::History(_) | PastAsk::Feed(_)) | WatchFeed(_) => true,
+        List(_) | Past(PastAsk::History(_) | PastAsk::Feed(_)) | WatchFeed(_) => true,
         Settle { .. } | Intervene(_) | Withhold(_) => true,
     }
 }

@@ -46,6 +46,7 @@ pub fn draft(
         | AdminAnswer::Timers(Page { next, .. })
         | AdminAnswer::Audit(Page { next, .. })
         | AdminAnswer::Loans(Page { next, .. }) => (next.clone(), &[][..]),
+        AdminAnswer::Names(names) => (names.last.clone().map(Bytes::from), &[][..]),
         _ => (None, &[][..]),
     };
     let reason = |key| Some((key, effects.claims.wait_reason(env.now.moment, &effects.view, key)?));

@@ -6,7 +6,6 @@ use twinrun_proto::atomic::search::SearchAsk;
 use twinrun_proto::client::Reply;
 use twinrun_proto::commits::{HistoryAsk, PastAsk};
 use twinrun_proto::disk::Damaged;
-use twinrun_proto::listing::NamesAnswer;
 use twinrun_proto::lists::ListAsk;
 use twinrun_proto::request::Purpose;
 use twinrun_proto::stream::{PendingSend, SendId};
@@ -16,7 +15,7 @@ use twinrun_shard::history::ANSWER_BYTES;
 use twinrun_shard::rows::QueuedKey;
 use twinrun_shard::{Tables, check_closing, check_settlement};
 
-use super::background::{Background, Question, TimerReader};
+use super::background::{Background, Question, RangeReader};
 use super::context::Context;
 use super::effects::{Effects, handle_brought_report};
 use super::invocation::Stage;
@@ -35,21 +34,21 @@ pub fn handle(
     effects: &Effects,
     background: &mut Background,
 ) -> Result<(), Damaged> {
-    match background.timer_readers.hold(cx, Question { asker, ask, nonce })? {
+    match background.range_readers.hold(cx, Question { asker, ask, nonce })? {
         Some(question) => answer(cx, question, None, effects, background),
         None => Ok(()),
     }
 }
 
-/// Goes on with the questions whose timers have come from the disk.
+/// Goes on with the questions whose rows have come from the disk.
 pub fn poll(
     cx: &mut Context,
     effects: &Effects,
     background: &mut Background,
 ) -> Result<(), Damaged> {
     let max_bytes = cx.env.config.tuning.chunk_bytes;
-    while let Some(TimerReader { question, fetch, .. }) =
-        background.timer_readers.take_ready(cx.tables, max_bytes)?
+    while let Some(RangeReader { question, fetch, .. }) =
+        background.range_readers.take_ready(cx.tables, max_bytes)?
     {
         let through = cx.tables.last_fetched(&fetch);
         answer(cx, question, through, effects, background)?;
@@ -57,7 +56,7 @@ pub fn poll(
     Ok(())
 }
 
-/// It looks at no timer whose raw key comes after `through`.
+/// It looks at no name or timer whose key comes after `through`.
 fn answer(
     cx: &mut Context,
     Question { asker, ask, nonce }: Question,
@@ -235,17 +234,6 @@ fn answer(
         ShardAsk::LogPolicies(_) | ShardAsk::Fence(_) => {
             out.reply(asker, Reply::Moving);
             return Ok(());
-        }
-        ShardAsk::Names(ask) => {
-            let names = background.name_scans.answer(env, ask, proposal.term, tables)?;
-            let starts_scan = matches!(names, NamesAnswer::CaughtUp(_));
-            let answer = AdminAnswer::Names(Sealed::new(names));
-            // A scan that began after a barrier has all that a listing promises, whoever leads by now.
-            if !starts_scan {
-                out.reply_admin(asker, answer);
-                return Ok(());
-            }
-            answer
         }
         ShardAsk::Slots => AdminAnswer::Slots(tables.layout()?.owned),
         ShardAsk::Claims(worker, process) => match effects.claims.held_by((worker, process)) {

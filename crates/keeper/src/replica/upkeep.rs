@@ -8,7 +8,7 @@ use twinrun_proto::disk::{Damaged, Row, Scan, Task};
 use twinrun_proto::slots::SlotRange;
 use twinrun_replication::{Log, Replicator};
 use twinrun_shard::split::KeptKey;
-use twinrun_shard::{FoundBase, ShardState, Sum};
+use twinrun_shard::{FoundBase, NamesCheck, ShardState, Sum};
 
 use super::Local;
 use super::head::stored_head;
@@ -26,6 +26,7 @@ struct Scrub {
     scan: Box<dyn Scan>,
     expected: Sum,
     found: Sum,
+    names: NamesCheck,
     base: FoundBase,
     kept: Option<SlotRange>,
     /// `None` if the scan also has the other half of a split.
@@ -142,23 +143,34 @@ impl Upkeep {
         }
         let kept = state.tables.get_agreed(&KeptKey)?;
         let base = state.tables.look_for_base()?;
-        let scrub = self.scrub.get_or_insert_with(|| {
+        if self.scrub.is_none() {
             state.tables.store.verify_checkpoint();
             let (scan, expected) = (state.tables.unchecked_scan(), state.head().sum);
             let divisible_bytes = (state.tables.surplus() == Ok(None)).then_some(0);
-            Scrub { scan, expected, found: Sum::default(), base, kept, divisible_bytes }
-        });
+            let (found, names) = (Sum::default(), state.tables.check_names()?);
+            self.scrub = Some(Scrub { scan, expected, found, names, base, kept, divisible_bytes });
+        }
+        let scrub = self.scrub.as_mut().expect("one has begun");
         self.scrub_at = env.now.moment + SCRUB_PACE;
+        if !scrub.names.poll()? {
+            return Ok(());
+        }
         match scrub.scan.next(env.config.tuning.chunk_bytes / PIECES)? {
             Some(rows) => {
                 scrub.found.add_rows(&rows);
                 scrub.base.add_rows(&rows);
+                scrub.names.add_rows(&rows);
                 let divisible = rows.iter().filter(|row| row.table.is_divided());
                 let bytes: usize = divisible.map(|row| row.key.len() + row.value.len()).sum();
                 scrub.divisible_bytes = scrub.divisible_bytes.map(|sum| sum + bytes as u64);
             }
             None if scrub.found != scrub.expected => {
                 return Err(Damaged("the scrub found rows that were never agreed on".into()));
+            }
+            None if !scrub.names.has_passed() => {
+                return Err(Damaged(
+                    "the scrub found names that are not those of the states".into(),
+                ));
             }
             None => {
                 tracing::debug!("a scrub found nothing wrong");

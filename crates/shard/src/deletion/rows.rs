@@ -34,7 +34,7 @@ pub fn erase(
         Table::Ids | Table::DatedIds => erase_id_row(cx, table, key, |row| {
             IdRow::entity(row).and_then(|name| due.of_name(name)).is_some()
         }),
-        Table::State | Table::Metadata | Table::Ordered => Ok(()),
+        Table::State | Table::Metadata | Table::Ordered | Table::Names => Ok(()),
     }
 }
 

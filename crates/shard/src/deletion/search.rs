@@ -182,7 +182,9 @@ fn find(due: &Due, unread: &mut Vec<Row>) -> Result<Option<Erasure>, Damaged> {
                 let named = IdRow::entity(&value).and_then(|name| due.of_name(name));
                 (Vec::from_iter(named), (table, key))
             }
-            Table::State | Table::Metadata | Table::History | Table::Ordered => continue,
+            Table::State | Table::Metadata | Table::History | Table::Ordered | Table::Names => {
+                continue;
+            }
         };
         rows.extend((!found.is_empty()).then_some(row));
         for deletion in found {

@@ -207,6 +207,8 @@ impl Home {
                 value.and_then(|it| IdRow::offset(key, it)).map_or(Self::Both, Self::Slot)
             }
             Table::History => Self::Both,
+            // Each store derives its own.
+            Table::Names => Self::Shard,
             Table::Ordered => match value {
                 Some(value) => OrderedRow::decode(key, value)?.home(roots),
                 None => Self::Both,

@@ -148,7 +148,7 @@ fn sweep(cx: &mut Context, timers: &[(Entity, TimerId)]) -> Result<(), Damaged> 
     }
     let stems = BTreeSet::from_iter(cancelled.iter().map(|(stem, _)| stem));
     let is_wanted = |key: &[u8]| key.first_chunk().is_some_and(|stem| stems.contains(stem));
-    for (key, value) in cx.tables.ordered_rows(&keys, is_wanted)? {
+    for (key, value) in cx.tables.ordered_rows(Table::Ordered, &keys, is_wanted)? {
         let TimerLocation { entity, digest } = decode(&value)?;
         if let Some((stem, timer)) = key.split_first_chunk()
             && cancelled.contains(&(*stem, &entity))
@@ -182,7 +182,7 @@ impl Tables {
         let stored = self.stored_timer_keys(last, before)?;
         let is_wanted =
             |key: &[u8]| key.first() == Some(&TimerKey::PREFIX) && last < key && key < before;
-        self.ordered_rows(&[stored], is_wanted)
+        self.ordered_rows(Table::Ordered, &[stored], is_wanted)
     }
 
     /// The same, up to and including `through`, and without those that are cancelled.
@@ -203,7 +203,7 @@ impl Tables {
     /// Fetches about `max_bytes` of the distant timers that follow the raw key `last`.
     pub fn fetch_timers(&mut self, last: &[u8], max_bytes: usize) -> Result<RangeFetch, Damaged> {
         let keys = self.stored_timer_keys(last, &END)?;
-        Ok(self.fetch_ranges(vec![keys], max_bytes))
+        Ok(self.fetch_ranges(Table::Ordered, vec![keys], max_bytes))
     }
 
     /// Whether that fetch has ended. It begins again if the horizon has moved back meanwhile.
@@ -216,7 +216,7 @@ impl Tables {
         while self.has_fetched(fetch)? {
             let before = self.last_fetched(fetch).map_or(END, |it| after(&it));
             let keys = self.stored_timer_keys(last, &before)?;
-            if keys.is_empty() || self.range_copy_with(&keys).is_some() {
+            if keys.is_empty() || self.range_copy_with(Table::Ordered, &keys).is_some() {
                 return Ok(true);
             }
             *fetch = self.fetch_timers(last, max_bytes)?;

@@ -139,6 +139,8 @@ impl Tables {
 
 /// A malformed row is kept, so that the scrub finds it.
 fn owner(table: Table, key: &[u8], value: &[u8], roots: u16) -> Home {
+    // A name goes when its state does.
+    let table = if table == Table::Names { Table::State } else { table };
     if !table.is_divided() {
         return Home::Both;
     }

@@ -1,7 +1,7 @@
 //! States that are on the disk alone. A lane never waits for one: whatever needs it is put off until other
 //! threads have read it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use twinrun_proto::Entity;
@@ -13,8 +13,7 @@ use super::{KeyRange, Tables};
 #[derive(Default)]
 pub struct Missed {
     pub states: Vec<Bytes>,
-    /// Of the ordered table.
-    pub ranges: Vec<KeyRange>,
+    pub ranges: BTreeMap<Table, Vec<KeyRange>>,
 }
 
 impl Missed {

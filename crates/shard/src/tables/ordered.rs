@@ -1,4 +1,4 @@
-//! Reads the ordered table, whose rows are on the disk.
+//! Reads the ordered tables, whose rows are on the disk.
 //!
 //! A *fetch* has another thread copy some ranges into memory, and every later write to them updates the copy.
 //! An entry that reads any other range is [put off](crate::ShardState::try_apply) until that has been fetched.
@@ -10,7 +10,10 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use twinrun_proto::disk::{Damaged, RangeRows, Row, Table, Task};
 
+use twinrun_proto::listing::name_row;
+
 use super::Tables;
+use super::overlay::Overlay;
 use crate::sum::row_digest;
 
 pub type KeyRange = Range<Bytes>;
@@ -21,6 +24,7 @@ pub struct RangeFetch(Arc<()>);
 
 pub(crate) struct RangeCopy {
     holder: Weak<()>,
+    table: Table,
     /// Their ends by their starts.
     ranges: BTreeMap<Bytes, Bytes>,
     /// As the store has them. `None` is a row that has been deleted since the fetch began.
@@ -53,13 +57,13 @@ impl RangeCopy {
         self.ranges.range::<[u8], _>(up_to_key).next_back().map(|(_, end)| end)
     }
 
-    fn spans(&self, keys: &KeyRange) -> bool {
-        self.end_for(&keys.start).is_some_and(|end| keys.end <= *end)
+    fn spans(&self, table: Table, keys: &KeyRange) -> bool {
+        self.table == table && self.end_for(&keys.start).is_some_and(|end| keys.end <= *end)
     }
 
-    fn covers(&self, keys: &KeyRange) -> bool {
+    fn covers(&self, table: Table, keys: &KeyRange) -> bool {
         self.task.is_none()
-            && self.spans(keys)
+            && self.spans(table, keys)
             && self.last.as_ref().is_none_or(|last| keys.end <= after(last))
     }
 }
@@ -69,13 +73,29 @@ pub fn after(key: &[u8]) -> Bytes {
     [key, &[0]].concat().into()
 }
 
+/// What the overlay's entries up to `index` do to an ordered table, oldest first.
+fn changes(
+    overlay: &Overlay,
+    table: Table,
+    index: u64,
+) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+    let is_derived = table == Table::Names;
+    let written = overlay.changes_through(if is_derived { Table::State } else { table }, index);
+    written.map(move |(key, value)| (key, if is_derived { name_row(value) } else { value }))
+}
+
 fn only(key: &[u8]) -> KeyRange {
     Bytes::copy_from_slice(key)..after(key)
 }
 
 impl Tables {
     /// Begins to copy these ranges into memory, or as much of them as a read of about `max_bytes` gives.
-    pub(crate) fn fetch_ranges(&mut self, mut keys: Vec<KeyRange>, max_bytes: usize) -> RangeFetch {
+    pub(crate) fn fetch_ranges(
+        &mut self,
+        table: Table,
+        mut keys: Vec<KeyRange>,
+        max_bytes: usize,
+    ) -> RangeFetch {
         self.range_copies.retain(|copy| copy.holder.strong_count() > 0);
         keys.retain(|keys| !keys.is_empty());
         keys.sort_by(|a, b| a.start.cmp(&b.start));
@@ -86,18 +106,25 @@ impl Tables {
             }
             overlaps
         });
-        let task =
-            (!keys.is_empty()).then(|| self.store.ranges_apart(Table::Ordered, &keys, max_bytes));
+        let task = (!keys.is_empty()).then(|| self.store.ranges_apart(table, &keys, max_bytes));
         let (fetch, ranges) =
             (Arc::new(()), keys.into_iter().map(|it| (it.start, it.end)).collect());
         let (holder, rows) = (Arc::downgrade(&fetch), BTreeMap::new());
         let is_unlimited = max_bytes == usize::MAX;
-        self.range_copies.push(RangeCopy { holder, ranges, rows, task, is_unlimited, last: None });
+        self.range_copies.push(RangeCopy {
+            holder,
+            table,
+            ranges,
+            rows,
+            task,
+            is_unlimited,
+            last: None,
+        });
         RangeFetch(fetch)
     }
 
     /// Whether this fetch and all earlier ones have ended. The store wakes the lane when that may have changed.
-    pub(crate) fn has_fetched(&mut self, fetch: &RangeFetch) -> Result<bool, Damaged> {
+    pub fn has_fetched(&mut self, fetch: &RangeFetch) -> Result<bool, Damaged> {
         let (place, mut have_ended) = (self.place_of(fetch), true);
         for copy in &mut self.range_copies[..=place] {
             have_ended &= copy.poll()?;
@@ -106,19 +133,25 @@ impl Tables {
     }
 
     /// For the ranges that an entry has missed. Some may be on their way already.
-    pub(crate) fn fetch_missed_ranges(&mut self, missed: &[KeyRange]) -> RangeFetch {
+    pub(crate) fn fetch_missed_ranges(&mut self, table: Table, missed: &[KeyRange]) -> RangeFetch {
         let is_coming = |keys: &KeyRange| {
             let mut copies = self.range_copies.iter();
-            copies.any(|copy| copy.is_unlimited && copy.task.is_some() && copy.spans(keys))
+            copies.any(|copy| copy.is_unlimited && copy.task.is_some() && copy.spans(table, keys))
         };
-        self.fetch_ranges(missed.iter().filter(|it| !is_coming(it)).cloned().collect(), usize::MAX)
+        self.fetch_ranges(
+            table,
+            missed.iter().filter(|it| !is_coming(it)).cloned().collect(),
+            usize::MAX,
+        )
     }
 
     /// For ranges that a later entry will read. They stay until two more have been asked for, so an
     /// entry that is applied a second time still finds its own.
     pub(crate) fn fetch_ahead(&mut self, keys: Vec<KeyRange>) {
-        self.fetched_ahead =
-            [Some(self.fetch_ranges(keys, usize::MAX)), self.fetched_ahead[0].take()];
+        self.fetched_ahead = [
+            Some(self.fetch_ranges(Table::Ordered, keys, usize::MAX)),
+            self.fetched_ahead[0].take(),
+        ];
     }
 
     pub fn has_fetched_ahead(&mut self) -> Result<bool, Damaged> {
@@ -155,7 +188,7 @@ impl Tables {
     pub(super) fn update_range_copies(&mut self, index: u64) {
         self.range_copies.retain(|copy| copy.holder.strong_count() > 0);
         for copy in &mut self.range_copies {
-            for (key, value) in self.overlay.changes_through(Table::Ordered, index) {
+            for (key, value) in changes(&self.overlay, copy.table, index) {
                 if copy.end_for(key).is_some_and(|end| key < end) {
                     copy.rows
                         .insert(Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
@@ -168,11 +201,12 @@ impl Tables {
     /// `is_wanted` picks by their keys.
     pub(crate) fn ordered_rows(
         &mut self,
+        table: Table,
         stored: &[KeyRange],
         is_wanted: impl Fn(&[u8]) -> bool,
     ) -> Result<BTreeMap<Bytes, Bytes>, Damaged> {
-        let mut rows = self.stored_ranges(stored)?;
-        for (key, value) in self.overlay.changes(Table::Ordered).filter(|it| is_wanted(it.0)) {
+        let mut rows = self.stored_ranges(table, stored)?;
+        for (key, value) in changes(&self.overlay, table, u64::MAX).filter(|it| is_wanted(it.0)) {
             match value {
                 Some(it) => rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(it)),
                 None => rows.remove(key),
@@ -189,7 +223,11 @@ impl Tables {
         let unchanged =
             keys.filter(|key| self.overlay.get(Table::Ordered, self.hasher.key(key)).is_none());
         let ranges = Vec::from_iter(unchanged.map(only));
-        if self.missed.is_some() { self.stored_ranges(&ranges).map(drop) } else { Ok(()) }
+        if self.missed.is_some() {
+            self.stored_ranges(Table::Ordered, &ranges).map(drop)
+        } else {
+            Ok(())
+        }
     }
 
     #[cold]
@@ -197,19 +235,23 @@ impl Tables {
         if let Some(value) = self.overlay.get(Table::Ordered, self.hasher.key(key)) {
             return Ok(value.map(Bytes::copy_from_slice));
         }
-        Ok(self.stored_ranges(&[only(key)])?.remove(key))
+        Ok(self.stored_ranges(Table::Ordered, &[only(key)])?.remove(key))
     }
 
-    pub(crate) fn range_copy_with(&self, keys: &KeyRange) -> Option<&RangeCopy> {
+    pub(crate) fn range_copy_with(&self, table: Table, keys: &KeyRange) -> Option<&RangeCopy> {
         // A copy is kept up to date for as long as it is in the list, even if nobody holds it.
-        self.range_copies.iter().find(|copy| copy.covers(keys))
+        self.range_copies.iter().find(|copy| copy.covers(table, keys))
     }
 
-    fn stored_ranges(&mut self, ranges: &[KeyRange]) -> Result<BTreeMap<Bytes, Bytes>, Damaged> {
+    fn stored_ranges(
+        &mut self,
+        table: Table,
+        ranges: &[KeyRange],
+    ) -> Result<BTreeMap<Bytes, Bytes>, Damaged> {
         self.range_copies.iter_mut().try_for_each(|copy| copy.poll().map(drop))?;
         let (mut rows, mut missed) = (BTreeMap::new(), Vec::new());
         for keys in ranges.iter().filter(|keys| !keys.is_empty()) {
-            let Some(copy) = self.range_copy_with(keys) else {
+            let Some(copy) = self.range_copy_with(table, keys) else {
                 missed.push(keys.clone());
                 continue;
             };
@@ -218,11 +260,11 @@ impl Tables {
         }
         if !missed.is_empty() {
             if let Some(of_entry) = &mut self.missed {
-                of_entry.ranges.extend(missed);
+                of_entry.ranges.entry(table).or_default().extend(missed);
                 // As with a cold state, nobody is shown this.
                 return Err(Damaged("a range is not in memory".into()));
             }
-            let read = self.store.ranges(Table::Ordered, &missed, usize::MAX)?.rows;
+            let read = self.store.ranges(table, &missed, usize::MAX)?.rows;
             rows.extend(read.into_iter().map(|row| (row.key, row.value)));
         }
         Ok(rows)

@@ -1,7 +1,7 @@
 //! The part of a shard's sum that its states, its book and its ordered table make up.
 //!
 //! Two replicas agree on the sum of all rows, so a pass over them all shows whether one is lost or stale.
-//! But idempotency keys and history are far larger than what a listing or an export reads. So each
+//! But idempotency keys and history are far larger than what a census or an export reads. So each
 //! replica also adds up what it changes in the other tables, from the very digests that go into the
 //! agreed sum. It needs one pass to learn what that *change* started from, which is the *base*.
 
@@ -33,7 +33,7 @@ enum Base {
     Awaited(u64, Box<dyn Task<u64>>),
 }
 
-/// A base that a pass over all rows finds on its way, which spares the first listing a pass of its own.
+/// A base that a pass over all rows finds on its way, which spares the first export a pass of its own.
 #[derive(Clone, Copy)]
 pub struct FoundBase {
     kept: Option<SlotRange>,
@@ -135,7 +135,7 @@ impl Tables {
         if let Some((_, base)) = self.subtotal.base.as_ref().filter(|(of, _)| *of == kept) {
             return Ok(base.clone());
         }
-        let others = Vec::from_iter(Table::ALL.into_iter().filter(|it| !COVERED.contains(it)));
+        let others = Vec::from_iter(Table::AGREED.into_iter().filter(|it| !COVERED.contains(it)));
         let others = self.sum_of(&others, Arc::new(|_, _, _| {}))?;
         let whole = self.stored_sum.0.wrapping_sub(self.subtotal.stored_change());
         Ok(self.subtotal.base.insert((kept, Base::Awaited(whole, others).shared())).1.clone())

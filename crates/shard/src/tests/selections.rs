@@ -1,12 +1,16 @@
 //! Listings, exports and censuses of a store that has lost a row, or has an old one.
 
+use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::deployment::Census;
 use twinrun_proto::disk::{Damaged, Row, Store, Table};
 use twinrun_proto::listing::NamesAsk;
+use twinrun_proto::lists::ListAsk;
 use twinrun_proto::outcome::Ending;
+use twinrun_proto::{Entity, Seal, codec};
 
-use crate::entry::Item;
+use crate::entry::{Item, ListQuestion};
 use crate::rig::{Rig, SHAPE, SHARD, account, finish, request};
+use crate::{Answer, AnyStatement};
 
 fn deposit(rig: &mut Rig, name: &str, key: &str) -> Vec<Item> {
     let commit = rig.commit(&account(name));
@@ -49,22 +53,67 @@ fn assert_damage_shows(count: impl Fn(&mut Rig) -> Result<usize, Damaged>) {
     assert_eq!(count(&mut rig), Ok(3));
 }
 
-fn count_listed(rig: &mut Rig) -> Result<usize, Damaged> {
-    let (prefix, after) = ("account/".into(), String::new());
-    let ask = NamesAsk { listing: 0, prefix, after, limit: 9, caught_up: None };
-    let mut task = rig.state.tables.first_names(&ask, 1000)?;
-    Ok(finish(|| task.poll())?.stored.after(&[]).len())
+fn count(rig: &mut Rig) -> Result<usize, Damaged> {
+    let census = Census { readable: Default::default(), except: None };
+    let mut task = rig.state.tables.census(census)?;
+    Ok(finish(|| task.poll())?[0].count as usize)
+}
+
+/// What it answers to a page of accounts that is logged now.
+fn listed(
+    rig: &mut Rig,
+    after: &str,
+    through: Option<&'static str>,
+) -> (String, Option<String>, Seal) {
+    let ask = ListAsk::Names(NamesAsk { prefix: "account/".into(), after: after.into(), limit: 2 });
+    let (nonce, late_before, paused_handlers, waits) = Default::default();
+    let through = through.map(Into::into);
+    let question = ListQuestion { ask, nonce, through, late_before, paused_handlers, waits };
+    let applied = rig.propose(vec![Item::List(question.into())]);
+    let [AnyStatement::Answer(Answer::Listed(listed))] = &applied.statements[..] else {
+        unreachable!()
+    };
+    let Ok(AdminAnswer::Names(names)) = codec::decode(&listed.answer) else { unreachable!() };
+    (names.stored.iter().map(Entity::key).collect(), names.last, applied.digest())
+}
+
+/// The last of these is still in the overlay.
+fn with_accounts() -> Rig {
+    let mut rig = Rig::new();
+    for name in ["d", "a", "c"] {
+        let items = deposit(&mut rig, name, "1");
+        rig.apply(items);
+    }
+    let items = deposit(&mut rig, "b", "1");
+    rig.propose(items);
+    rig
 }
 
 #[test]
-fn no_listing_comes_of_a_lost_or_stale_row() {
-    assert_damage_shows(count_listed);
+fn a_page_of_names_ends_at_its_limit_or_where_its_leader_has_said() {
+    for (after, through, names, last) in [
+        ("", None, "ab", Some("account/b")),
+        ("account/b", None, "cd", None),
+        ("account/a", Some("account/bb"), "b", Some("account/bb")),
+        ("account/d", None, "", None),
+    ] {
+        let page = listed(&mut with_accounts(), after, through);
+        assert_eq!((&page.0[..], page.1.as_deref()), (names, last));
+    }
 }
 
-/// A damaged row of the idempotency keys shows whether a listing reads their table.
+#[test]
+fn a_replica_that_lacks_a_name_gives_another_verdict_on_its_page() {
+    let mut damaged = with_accounts();
+    damaged.store.put(Table::State, b"account/a", None);
+    let pages = [with_accounts(), damaged].map(|mut rig| listed(&mut rig, "", None));
+    assert_ne!(pages[0].2, pages[1].2);
+}
+
+/// A damaged row of the idempotency keys shows whether a census or an export reads their table.
 #[test]
 #[should_panic(expected = "it reads the whole store")]
-fn known_issue_the_first_listing_after_a_restart_reads_no_idempotency_key() {
+fn known_issue_the_first_census_after_a_restart_reads_no_idempotency_key() {
     let mut rig = Rig::new();
     let items = deposit(&mut rig, "ann", "1");
     rig.apply(items);
@@ -73,7 +122,7 @@ fn known_issue_the_first_listing_after_a_restart_reads_no_idempotency_key() {
     let mut restarted = Rig::holding(SHARD, SHAPE, *rig.state.head(), &rows);
     let [before, after] = [&mut rig, &mut restarted].map(|rig| {
         rig.store.put(Table::Ids, key, None);
-        count_listed(rig)
+        count(rig)
     });
     assert_eq!(before, Ok(1));
     assert_eq!(after, Ok(1), "it reads the whole store");
@@ -93,9 +142,5 @@ fn no_page_of_an_export_comes_of_a_lost_or_stale_row() {
 
 #[test]
 fn no_census_comes_of_a_lost_or_stale_row() {
-    assert_damage_shows(|rig| {
-        let census = Census { readable: Default::default(), except: None };
-        let mut task = rig.state.tables.census(census)?;
-        Ok(finish(|| task.poll())?[0].count as usize)
-    });
+    assert_damage_shows(count);
 }

@@ -6,7 +6,6 @@ use std::sync::mpsc::{Receiver, TryRecvError, channel};
 
 use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, RowFn, Table, Task};
-use twinrun_proto::listing::FirstKeys;
 
 use super::layers::{Layer, Layers};
 use super::merge::merge;
@@ -74,27 +73,5 @@ pub fn add_up(
             })?;
         }
         Ok(sum)
-    })
-}
-
-/// See [`Store::first_keys`](twinrun_proto::disk::Store::first_keys).
-pub fn first_keys(
-    shared: &Arc<Shared>,
-    layers: &Layers,
-    is_picked: RowFn<bool>,
-    max_bytes: usize,
-) -> Background<FirstKeys> {
-    let (sources, hasher) = (Layer::sources(&layers.of(Table::State)), layers.hasher);
-    Background::start(shared, layers.shard, move |is_unwanted| {
-        let mut first = FirstKeys::new(max_bytes);
-        merge(&sources, hasher, |key, value| {
-            if is_unwanted.load(Ordering::Relaxed) {
-                return Err(Damaged("nobody waits for these keys".into()));
-            } else if value.is_some_and(|value| is_picked(Table::State, key.bytes, value)) {
-                first.offer(key.bytes);
-            }
-            Ok(())
-        })?;
-        Ok(first.sorted())
     })
 }

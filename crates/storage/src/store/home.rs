@@ -68,7 +68,7 @@ impl Manifest {
         }
     }
 
-    /// Formats up to 7 have no ordered table.
+    /// Formats up to 7 have no ordered tables.
     fn parse_older(body: &[u8]) -> Option<Self> {
         let (format, hasher, head, runs, salts, disk_locator) = postcard::from_bytes(body).ok()?;
         let runs: [Vec<RunInfo>; Table::Ordered as usize] = runs;

@@ -313,7 +313,8 @@ impl Merger {
             let is_within_cache = |bytes| {
                 is_resident(table) || table.is_ordered() || bytes <= self.cache.merged_bytes_max()
             };
-            let is_searched_often = matches!(table, Table::Ids | Table::DatedIds | Table::Ordered)
+            let is_searched_often = matches!(table, Table::Ids | Table::DatedIds)
+                || table.is_ordered()
                 || table == Table::State && layers.has_cold_states.load(Ordering::Relaxed);
             first_of_full_tier(&sizes, is_searched_often, |it| is_within_cache(it) && fits(it))
         };
@@ -334,7 +335,8 @@ fn is_stale(layers: &Layers, table: Table, bundles: &[Arc<Bundle>]) -> bool {
             layers.state_bytes.load(Ordering::Relaxed).max(oldest)
         }
         Table::State => layers.state_bytes.load(Ordering::Relaxed),
-        Table::Metadata | Table::Ordered => oldest,
+        Table::Ordered | Table::Names if is_mostly_deleted(bundles) => return true,
+        Table::Metadata | Table::Ordered | Table::Names => oldest,
         Table::Ids | Table::History | Table::DatedIds => return false,
     };
     let stored: u64 = bundles.iter().map(|bundle| bundle.row_bytes()).sum();
@@ -342,6 +344,14 @@ fn is_stale(layers: &Layers, table: Table, bundles: &[Arc<Bundle>]) -> bool {
     // The seed differs on each replica.
     let limit = start + (end - start) * (layers.hasher.seed as f64 / u64::MAX as f64);
     bundles.len() >= RUNS_PER_REWRITE_MIN && stored as f64 >= limit * live as f64
+}
+
+/// Whether half the rows of an ordered table are deletions or the rows that they hide. A table that is being
+/// emptied hardly grows, so its size would not show that.
+fn is_mostly_deleted(bundles: &[Arc<Bundle>]) -> bool {
+    let indexes = bundles.iter().filter_map(|bundle| bundle.runs[0].key_index.as_ref());
+    let deletions: u64 = indexes.map(|index| index.deletions).sum();
+    4 * deletions > bundles.iter().map(|bundle| bundle.rows()).sum()
 }
 
 /// Chooses the oldest run of a merge, which takes all newer runs too. `sizes` is oldest first.

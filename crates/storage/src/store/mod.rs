@@ -24,6 +24,7 @@ mod live_states;
 mod locator;
 mod merge;
 mod merger;
+mod names;
 mod ordered;
 mod output;
 mod page;
@@ -61,6 +62,7 @@ use self::index_cache::IndexCache;
 pub use self::index_cache::vain_reads;
 use self::merger::Mergers;
 use self::ordered::RangeReaders;
+use self::output::{Destination, Urgency};
 use self::recycler::Recycler;
 use self::saver::{Job, Saver};
 pub use self::shard_store::ShardStore;
@@ -134,6 +136,17 @@ impl Stores {
         let Checkpoints { dir, known, mut homes, unused_runs, recycler, cache } = checkpoints;
         recycler.delete_leftovers()?;
         unused_runs.iter().for_each(|run| volume::delete(run));
+        map_parallel(
+            known.values().flatten().map(|it| it.layers.clone()).collect(),
+            LOADERS,
+            |layers| {
+                let (dir, urgency) = (&home::folder(&dir, layers.shard), Urgency::Overdue);
+                names::derive_if_absent(
+                    &layers,
+                    Destination { volume, recycler: &recycler, dir, urgency },
+                )
+            },
+        );
         let mergers = Arc::new(Mergers::spawn(&dir, volume, &recycler, &cache)?);
         let spawn_saver = |number| {
             let homes = homes.extract_if(.., |shard, _| saver_of(*shard) == number).collect();

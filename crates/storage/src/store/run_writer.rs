@@ -99,14 +99,16 @@ struct RunWriter<'a> {
 
 impl RunWriter<'_> {
     fn add(&mut self, key: Key, value: Option<&[u8]>) -> Result<(), Failure> {
-        if self.block.len() >= BLOCK_BYTES && key.hash != self.last_hash {
+        // The index of a block by key takes about 30 bytes, and a distant timer's share must stay under one.
+        let block_bytes = if self.key_index.is_some() { 2 * BLOCK_BYTES } else { BLOCK_BYTES };
+        if self.block.len() >= block_bytes && key.hash != self.last_hash {
             self.end_block()?;
         }
         if let Some(index) = &mut self.key_index {
             if self.block.is_empty() {
                 index.begin_block(key.bytes, &mut self.output)?;
             }
-            index.add(key.bytes);
+            index.add(key.bytes, value.is_none());
         } else if self.block.is_empty() {
             self.blocks.push(BlockStart { hash: key.hash, offset: self.output.offset() });
         }

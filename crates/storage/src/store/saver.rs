@@ -14,10 +14,11 @@ use twinrun_proto::ShardId;
 use twinrun_proto::disk::{Damaged, Expiry, RowFn, Table};
 
 use super::changes::Changes;
-use super::home::{Home, Loaded};
+use super::home::{Home, Loaded, folder};
 use super::index_cache::IndexCache;
 use super::layers::{Layer, Layers};
 use super::merger::Mergers;
+use super::names;
 use super::output::{Destination, Failure, Urgency};
 use super::recycler::Recycler;
 use super::rewrite::{PurgeNote, Stage};
@@ -124,7 +125,11 @@ impl Saver {
             }
             Job::Load(shard, reply) => {
                 let cache = self.cache.clone();
-                _ = reply.send(self.home(shard).load(&cache));
+                let loaded = self.home(shard).load(&cache);
+                let (dir, urgency) = (&folder(&self.dir, shard), Urgency::Overdue);
+                let to = Destination { volume: &volume, recycler: &self.recycler, dir, urgency };
+                names::derive_if_absent(&loaded.layers, to);
+                _ = reply.send(loaded);
             }
             Job::Remove(shard) => {
                 self.owners.remove(&shard);
@@ -162,6 +167,7 @@ impl Saver {
         self.owners.insert(layers.shard, Arc::downgrade(layers));
         self.mergers.consider(layers, Table::Ids);
         self.mergers.consider(layers, Table::State);
+        self.mergers.consider(layers, Table::Names);
     }
 
     fn spill(

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use twinrun_proto::disk::{
     Damaged, Expiry, Hasher, Key, Pin, RangeRows, Row, RowFn, Scan, Store, StoreFork, Table, Task,
 };
-use twinrun_proto::listing::FirstKeys;
+use twinrun_proto::listing::name_row;
 use twinrun_proto::{ShardId, Timestamp};
 
-use super::background::{Background, add_up, first_keys};
+use super::background::{Background, add_up};
 use super::cache_upkeep::CacheUpkeep;
 use super::changes::Changes;
 use super::fetches::Fetches;
@@ -204,7 +204,13 @@ impl Store for ShardStore {
     }
 
     fn write(&mut self, table: Table, key: Key, value: Option<&[u8]>) {
-        if !is_resident(table) {
+        if table == Table::State {
+            // If the old state is not in memory, the name is written again, which does no harm.
+            let name = name_row(value);
+            if self.tables.states.get(key).map(name_row) != Some(name) {
+                self.write(Table::Names, key, name);
+            }
+        } else if !is_resident(table) {
             self.fetches.forget(table, key);
         }
         self.tables.put(table, key, value);
@@ -286,7 +292,7 @@ impl Store for ShardStore {
         self.freeze_all();
         Box::new(LayerScan::start(
             &self.layers,
-            &Table::ALL,
+            &Table::AGREED,
             None,
             self.wake.clone(),
             &self.shared.stores.scanners,
@@ -297,11 +303,6 @@ impl Store for ShardStore {
         tables.iter().for_each(|table| self.freeze(*table));
         let (wake, starter) = (self.wake.clone(), &self.shared.stores.scanners);
         Box::new(LayerScan::start(&self.layers, tables, Some(is_picked), wake, starter))
-    }
-
-    fn first_keys(&mut self, is_picked: RowFn<bool>, max_bytes: usize) -> Box<dyn Task<FirstKeys>> {
-        self.freeze(Table::State);
-        Box::new(first_keys(&self.shared, &self.layers, is_picked, max_bytes))
     }
 
     fn fork(&mut self) -> StoreFork {

@@ -61,7 +61,7 @@ impl Tables {
     pub fn get(&self, table: Table, key: Key) -> Option<Option<&[u8]>> {
         match table {
             Table::State => self.states.get(key),
-            Table::Ids | Table::History | Table::DatedIds | Table::Ordered => {
+            Table::Ids | Table::History | Table::DatedIds | Table::Ordered | Table::Names => {
                 self.changes[table as usize].get(key)
             }
             Table::Metadata => Some(self.book.get(key)),
@@ -81,7 +81,7 @@ impl Tables {
             (Table::Metadata, Some(value)) => return self.book.put(key, value, changes),
             (Table::Metadata, None) => return self.book.remove(key, changes),
             (Table::State, _) => self.states.put(key, value),
-            (Table::Ids | Table::History | Table::DatedIds | Table::Ordered, _) => {}
+            (Table::Ids | Table::History | Table::DatedIds | Table::Ordered | Table::Names, _) => {}
         }
         changes.push(key, value);
     }

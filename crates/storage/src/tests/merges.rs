@@ -35,7 +35,13 @@ fn new_rows_are_written_once_until_their_files_are_many() {
         let dir = tempfile::tempdir().unwrap();
         let mut store = lane(dir.path()).open(SHARD).store;
         for key in 0..9 * 20 {
-            store.put(table, &filler(key, 16), Some(&noise(key)));
+            // A tombstone has no name, so only this table gets files.
+            let row = twinrun_proto::codec::encode(&(
+                1u64,
+                twinrun_proto::deletion::TOMBSTONE,
+                noise(key),
+            ));
+            store.put(table, &filler(key, 16), Some(&row));
             if key % 20 == 19 {
                 save(&mut *store, "head");
             }

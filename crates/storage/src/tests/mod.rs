@@ -11,6 +11,7 @@ mod full_disk;
 mod index_cache;
 mod log;
 mod merges;
+mod names;
 mod privacy;
 mod scrub;
 mod store;
@@ -75,7 +76,7 @@ fn save(store: &mut dyn Store, head: impl Into<Bytes>) {
 
 /// One row in each table for each of `keys`.
 fn numbered_rows(keys: Range<u64>) -> impl Iterator<Item = ((Table, Bytes), Bytes)> {
-    keys.flat_map(|key| Table::ALL.map(|table| ((table, filler(key, 16)), filler(!key, 40))))
+    keys.flat_map(|key| Table::AGREED.map(|table| ((table, filler(key, 16)), filler(!key, 40))))
 }
 
 fn fill(store: &mut dyn Store, keys: Range<u64>, rows: &mut Rows) {

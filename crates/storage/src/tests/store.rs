@@ -20,7 +20,7 @@ fn key(number: u64) -> Bytes {
 }
 
 fn step() -> impl Strategy<Value = Step> {
-    let row = || (0..Table::ALL.len(), 0..KEYS);
+    let row = || (0..Table::AGREED.len(), 0..KEYS);
     let bytes = prop_oneof![4 => Just(40), 4 => 0..130usize, 2 => 250..260usize, 1 => Just(3000)];
     prop_oneof![
         200 => (row(), bytes).prop_map(|((table, key), bytes)| Step::Put { table, key, bytes }),
@@ -34,7 +34,8 @@ fn step() -> impl Strategy<Value = Step> {
 }
 
 fn assert_holds(store: &mut dyn Store, model: &Rows) {
-    for (table, key) in Table::ALL.into_iter().flat_map(|t| (0..KEYS).map(move |k| (t, key(k)))) {
+    for (table, key) in Table::AGREED.into_iter().flat_map(|t| (0..KEYS).map(move |k| (t, key(k))))
+    {
         store.warm(table, &[store.hasher().key(&key[..]).hash]);
         assert_eq!(
             store.get(table, &key).unwrap().as_deref(),
@@ -57,12 +58,12 @@ proptest! {
         for (serial, step) in (0..).zip(steps.into_iter().chain([Step::Restart])) {
             match step {
                 Step::Put { table, key: number, bytes } => {
-                    store.put(Table::ALL[table], &key(number), Some(&filler(serial, bytes)));
-                    model.insert((Table::ALL[table], key(number)), filler(serial, bytes));
+                    store.put(Table::AGREED[table], &key(number), Some(&filler(serial, bytes)));
+                    model.insert((Table::AGREED[table], key(number)), filler(serial, bytes));
                 }
                 Step::Delete { table, key: number } => {
-                    store.put(Table::ALL[table], &key(number), None);
-                    model.remove(&(Table::ALL[table], key(number)));
+                    store.put(Table::AGREED[table], &key(number), None);
+                    model.remove(&(Table::AGREED[table], key(number)));
                 }
                 Step::Book { keys: (start, end), limit } => {
                     let keys = key(start)..key(end);
@@ -157,7 +158,7 @@ fn a_removed_shard_is_empty_at_once_and_its_files_go() {
 fn a_value_of_a_mebibyte_survives_a_restart() {
     let dir = tempfile::tempdir().unwrap();
     let mut store = lane(dir.path()).open(SHARD).store;
-    let rows: Rows = Table::ALL.map(|table| ((table, "key".into()), filler(9, 1 << 20))).into();
+    let rows: Rows = Table::AGREED.map(|table| ((table, "key".into()), filler(9, 1 << 20))).into();
     rows.iter().for_each(|((table, key), value)| store.put(*table, key, Some(value)));
     save(&mut *store, "head");
     drop(store);

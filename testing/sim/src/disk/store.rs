@@ -13,6 +13,7 @@ use twinrun_proto::disk::{
     rows_in_ranges,
 };
 use twinrun_proto::fault::{Hit, Pattern};
+use twinrun_proto::listing::name_row;
 use twinrun_proto::{Seal, ShardId, Timestamp};
 
 use super::cache::Cache;
@@ -26,9 +27,23 @@ impl Rows {
     pub fn of(rows: &[Row]) -> Self {
         let mut tables = Self::default();
         for Row { table, key, value } in rows.iter().cloned() {
-            tables.0[table as usize].insert(key, Ok(value));
+            tables.write(table, key, Some(value));
         }
         tables
+    }
+
+    fn write(&mut self, table: Table, key: Bytes, value: Option<Bytes>) {
+        if table == Table::State {
+            self.write(
+                Table::Names,
+                key.clone(),
+                name_row(value.as_deref()).map(Bytes::from_static),
+            );
+        }
+        match value {
+            Some(value) => self.0[table as usize].insert(key, Ok(value)),
+            None => self.0[table as usize].remove(&key),
+        };
     }
 
     pub fn values(&self) -> impl Iterator<Item = (Table, &Bytes)> {
@@ -41,7 +56,7 @@ impl Rows {
     }
 
     pub fn damage(&mut self, damage: Damage, dice: &mut Dice) {
-        let table = &mut self.0[dice.random_range(0..Table::ALL.len())];
+        let table = &mut self.0[dice.random_range(0..Table::AGREED.len())];
         let Some((key, Ok(value))) = table.iter().choose(dice) else { return };
         let flip = Hit { ms: 0, pattern: Pattern::Bit, dice: dice.random() };
         let (key, flipped) = (key.clone(), flip.corrupt(value));
@@ -124,13 +139,7 @@ impl Store for VirtualStore {
         if let Some(cache) = self.cache.as_mut().filter(|_| table == Table::State) {
             cache.put(key);
         }
-        let rows = &mut self.rows.0[table as usize];
-        match value {
-            Some(value) => {
-                rows.insert(Bytes::copy_from_slice(key), Ok(Bytes::copy_from_slice(value)))
-            }
-            None => rows.remove(key),
-        };
+        self.rows.write(table, Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
     }
 
     fn reads_often(&self) -> bool {
@@ -300,7 +309,7 @@ impl Store for VirtualStore {
     }
 
     fn scan(&mut self) -> Box<dyn Scan> {
-        let tables = Table::ALL.into_iter().zip(&self.rows.0);
+        let tables = Table::AGREED.into_iter().zip(&self.rows.0);
         let mut rows: Vec<_> =
             tables.flat_map(|(table, rows)| rows.iter().map(move |r| row(table, r))).collect();
         // A scan promises no order, so each has its own.

@@ -13,7 +13,7 @@ use twinrun_proto::archive::ArchiveAsk;
 use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPosition, HistoryAsk, PastAsk};
 use twinrun_proto::disk::TERMS_PER_RECOVERY;
 use twinrun_proto::listing::NamesAsk;
-use twinrun_proto::lists::List;
+use twinrun_proto::lists::{List, ListAsk};
 use twinrun_sim::{Cluster, Failure, Host, Image};
 
 use crate::directory_restarts::with_payer;
@@ -182,11 +182,11 @@ fn the_originals_of_moved_disks_answer_no_operator_before_they_hear_a_worker() {
         let history = HistoryAsk { entity, through: u64::MAX, before: None, limit: 9 };
         let feed = FeedAsk { from: FeedPosition::START, filter: FeedFilter::default(), limit: 9 };
         let (prefix, after) = Default::default();
-        let names = NamesAsk { listing: 1, prefix, after, limit: 9, caught_up: None };
+        let names = NamesAsk { prefix, after, limit: 9 };
         let of_data = [
             ShardAsk::Past(PastAsk::History(history)),
             ShardAsk::Past(PastAsk::Feed(feed)),
-            ShardAsk::Names(names),
+            ShardAsk::List(ListAsk::Names(names)),
             List::Timers.page(Default::default(), 9),
         ];
         let export = AdminAsk::Export(CutId(1), shard, BackupAsk::Cut, vec!["account".into()]);

@@ -3,10 +3,11 @@
 use twinrun_check::Operation;
 use twinrun_client::calls::Destination;
 use twinrun_proto::admin::{AdminAsk, EffectState, ShardAsk};
+use twinrun_proto::disk::Table;
 use twinrun_proto::lists::{List, ListAsk};
 use twinrun_sim::{Cluster, Failure, Plan};
 
-use crate::{SECOND, count, deposit};
+use crate::{SECOND, count, deposit, script};
 
 #[test]
 fn empty_lists_are_put_off_by_the_rows_that_they_look_at() -> Result<(), Failure> {
@@ -46,4 +47,15 @@ fn repeats_are_put_off_by_the_sends_that_they_look_up() -> Result<(), Failure> {
     cluster.await_calls();
     assert!(count(&cluster, "a question is put off") > 0);
     cluster.audit()
+}
+
+#[test]
+fn a_leader_that_has_lost_its_names_gives_no_listing_without_them() -> Result<(), Failure> {
+    script(|cluster, leader, _| {
+        let ann = Cluster::account("ann");
+        cluster.lose_table(leader, &ann, Table::Names);
+        assert_eq!(cluster.names("account/"), Some(vec![ann]));
+        cluster.run_for(SECOND);
+        assert!(count(cluster, "a replica rebuilds its store") > 0);
+    })
 }

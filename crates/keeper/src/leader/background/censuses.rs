@@ -1,15 +1,19 @@
 //! The counts of unreadable entities that run in the background, while their clients ask again and again.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::Page;
 use twinrun_proto::deployment::{Census, Unreadable};
 use twinrun_proto::disk::{Damaged, Task};
-use twinrun_proto::listing::Tenure;
+use twinrun_proto::slots::SlotRange;
 use twinrun_proto::{Moment, codec};
 use twinrun_shard::Tables;
 
-use super::names::{KEPT_FOR, KEPT_SCANS};
+/// These bound a shard's memory and threads, however many censuses run.
+const KEPT_SCANS: usize = 4;
+const KEPT_FOR: Duration = Duration::from_secs(60);
 use crate::leader::timing::CENSUS_IN_USE_FOR;
 
 #[derive(Default)]
@@ -29,6 +33,13 @@ struct Count {
 struct Cursor {
     tenure: Tenure,
     ticket: u64,
+}
+
+/// A leader's term, and the slots that its shard holds.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Tenure {
+    term: u64,
+    owned: Option<SlotRange>,
 }
 
 impl Censuses {

@@ -4,22 +4,21 @@
 //! | --- | --- |
 //! | `timers` | Fires delayed sends. |
 //! | `loader`, `sweeper` | Bring distant timers into the book, and delete the cancelled ones. |
-//! | `timer_readers` | Holds the questions that wait for distant timers. |
+//! | `range_readers` | Holds the questions that wait for names or distant timers. |
 //! | `eraser` | Finds and erases the rows of deleted entities. |
 //! | `history_upkeep` | Gathers history into spans, and expires them. |
 //! | `time_marks` | Logs the times from which a forced recovery counts what it has lost. |
 //! | `feed_watchers` | Holds the readers that wait for a commit. |
-//! | `names`, `censuses` | Scan the entities, to list them and to count them. |
+//! | `censuses` | Scans the entities, to count them. |
 
 mod censuses;
 mod eraser;
 mod feed_watchers;
 mod history_upkeep;
 mod loader;
-mod names;
+mod range_readers;
 mod sweeper;
 mod time_marks;
-mod timer_readers;
 mod timers;
 
 use twinrun_proto::Moment;
@@ -32,11 +31,10 @@ use self::censuses::Censuses;
 use self::eraser::Eraser;
 use self::feed_watchers::FeedWatchers;
 use self::history_upkeep::HistoryUpkeep;
-use self::names::NameScans;
+use self::range_readers::RangeReaders;
+pub use self::range_readers::{Question, RangeReader};
 use self::sweeper::Sweeper;
 use self::time_marks::TimeMarks;
-use self::timer_readers::TimerReaders;
-pub use self::timer_readers::{Question, TimerReader};
 use self::timers::Timers;
 use super::context::Context;
 use crate::env::Env;
@@ -44,9 +42,8 @@ use crate::env::Env;
 pub struct Background {
     pub timers: Timers,
     pub sweeper: Sweeper,
-    pub timer_readers: TimerReaders,
+    pub range_readers: RangeReaders,
     pub feed_watchers: FeedWatchers,
-    pub name_scans: NameScans,
     pub censuses: Censuses,
     pub samples: Samples,
     /// The leader polls this one by itself, so that its item is logged ahead of the admitted calls.
@@ -60,10 +57,9 @@ impl Background {
         let first_mark = env.now.moment + env.config.tuning.first_time_mark;
         Ok(Self {
             timers: Timers::new(),
-            timer_readers: TimerReaders::default(),
+            range_readers: RangeReaders::default(),
             sweeper: Sweeper::default(),
             feed_watchers: FeedWatchers::default(),
-            name_scans: NameScans::default(),
             censuses: Censuses::default(),
             samples: Samples::default(),
             history: HistoryUpkeep::default(),
@@ -80,7 +76,6 @@ impl Background {
         may_work: bool,
     ) -> Result<(), Damaged> {
         self.feed_watchers.poll(cx.now(), cx.tables, cx.out)?;
-        self.name_scans.drop_abandoned(cx.now());
         self.censuses.drop_abandoned(cx.now());
         self.samples.drop_abandoned(cx.now());
         self.eraser.poll(cx, scheduler)?;

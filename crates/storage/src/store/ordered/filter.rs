@@ -1,12 +1,12 @@
 //! A Bloom filter of the [stems](STEM_BYTES) in one block.
 //!
 //! It stays on the disk, so it takes no memory. Reading it costs a tenth of what unpacking its block does,
-//! and the filters are a twentieth of a run, so the page cache keeps them long after the blocks.
+//! and the filters are a small part of a run, so the page cache keeps them long after the blocks.
 
 use twinrun_proto::disk::STEM_BYTES;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// About 12 bits for each row of a block of timers. With its frame it takes 256 bytes.
+/// About 10 bits for each row of a block of timers. With its frame it takes 256 bytes.
 pub const FILTER_BYTES: usize = 240;
 const PROBES: u64 = 5;
 

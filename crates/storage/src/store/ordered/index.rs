@@ -28,6 +28,8 @@ pub struct KeyIndex {
     bounds: Vec<u8>,
     bound_ends: Vec<u32>,
     offsets: Vec<u64>,
+    /// How many of the run's rows are deletions.
+    pub deletions: u64,
 }
 
 impl KeyIndex {
@@ -69,7 +71,7 @@ impl IndexWriter {
             self.write_filters(output)?;
         }
         let shared = first_key.iter().zip(&self.last_key).take_while(|(a, b)| a == b).count();
-        let KeyIndex { bounds, bound_ends, offsets } = &mut self.index;
+        let KeyIndex { bounds, bound_ends, offsets, .. } = &mut self.index;
         bounds.extend(first_key.iter().take(shared + 1));
         bound_ends.push(bounds.len().try_into().expect("a footer is under 4 GiB"));
         offsets.push(output.offset());
@@ -77,7 +79,8 @@ impl IndexWriter {
         Ok(())
     }
 
-    pub fn add(&mut self, key: &[u8]) {
+    pub fn add(&mut self, key: &[u8], is_deletion: bool) {
+        self.index.deletions += u64::from(is_deletion);
         filter::add(self.filters.last_mut().expect("a block has begun"), key);
         key.clone_into(&mut self.last_key);
     }
