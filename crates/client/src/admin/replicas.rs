@@ -35,7 +35,7 @@ impl Admin {
         let (shard, placement) = (ShardId::DIRECTORY, &view.placement[&ShardId::DIRECTORY]);
         if view.replica_count() == count {
             return Ok(true);
-        } else if placement.is_moving() || !placement.has_started {
+        } else if !placement.may_resize() {
             return Ok(false);
         }
         let at = ShardEpoch { shard, epoch: placement.epoch };
@@ -48,7 +48,7 @@ impl Admin {
     }
 }
 
-/// A change of size cannot be called off, so each keeper that it relies on must answer.
+/// Each keeper that the change relies on must answer.
 fn directorys_keepers(view: &View, cluster: &Cluster, count: usize) -> Result<Replicas, Error> {
     let present = view.placement[&ShardId::DIRECTORY].replicas;
     let state = |keeper| {

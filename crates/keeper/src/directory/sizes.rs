@@ -11,8 +11,7 @@ pub fn plan(survey: &mut Survey, weights: &Weights) -> Vec<Change> {
         view.placement.get(&ShardId::DIRECTORY).is_some_and(|it| !it.is_moving());
     for (&shard, placement) in view.placement.iter().filter(|_| is_led_by_directory) {
         let is_due = placement.replicas.len() != view.replica_count()
-            && placement.has_started
-            && !placement.is_moving()
+            && placement.may_resize()
             && !survey.is_splitting(shard);
         if is_due && let Some(replicas) = choose(survey, weights, shard, placement) {
             changes.push(Change::Resize { at: survey.epoch(shard), replicas });
@@ -41,7 +40,8 @@ fn choose(
     };
     if size < placement.replicas.len() {
         // Three that vote are enough, as the others may be gone for good. The leader stays, unless it is draining.
-        let voters = Vec::from_iter(placement.holders().filter(|it| survey.votes(*it, shard)));
+        let voters =
+            Vec::from_iter(placement.replicas.into_iter().filter(|it| survey.votes(*it, shard)));
         let leader = Some(placement.preferred_node())
             .filter(|it| survey.is_available(*it) && voters.contains(it));
         return deal(Vec::from_iter(leader), voters);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::Replicas;
+use super::{REPLICAS, Replicas};
 use crate::NodeId;
 
 /// In [`Placement::joined`], marks a holder that was one when the shard was last at rest.
@@ -86,16 +86,30 @@ impl Placement {
         self.epoch += 1;
     }
 
-    /// Begins a change of size, from rest.
+    /// Begins a change of size from rest, or calls off one that was to add replicas.
     pub fn resize(&mut self, replicas: Replicas) {
         let (preferred, before) = (self.preferred_node(), self.replicas);
         (self.replicas, self.epoch) = (replicas, self.epoch + 1);
         self.preferred = replicas.iter().position(|it| *it == preferred).unwrap_or(0) as u8;
-        self.joining = replicas.into_iter().filter(|it| !before.contains(it)).collect();
-        self.leaving = before.into_iter().filter(|it| !replicas.contains(it)).collect();
-        let newcomers = self.joining.iter().map(|it| (*it, self.epoch));
-        // With no entry, the leavers would be taken for those of an old move that was called off.
-        self.joined = newcomers.chain(self.leaving.iter().map(|it| (*it, NO_NEWCOMER))).collect();
+        self.joining.retain(|it| replicas.contains(it));
+        for newcomer in replicas.into_iter().filter(|it| !before.contains(it)) {
+            self.joining.push(newcomer);
+            self.joined.insert(newcomer, self.epoch);
+        }
+        for leaver in before.into_iter().filter(|it| !replicas.contains(it)) {
+            self.leaving.push(leaver);
+            // With no entry, it would be taken for the newcomer of an old move that was called off.
+            self.joined.entry(leaver).or_insert(NO_NEWCOMER);
+        }
+    }
+
+    /// Whether [`Placement::resize`] may be called. Five can go back to three without keepers that are gone
+    /// for good, which keep a shard from ending its growth, and a split's child from counting as started.
+    pub fn may_resize(&self) -> bool {
+        match self.replicas.len() > REPLICAS {
+            true => !self.is_moving() || self.is_resizing(),
+            false => !self.is_moving() && self.has_started,
+        }
     }
 
     pub fn is_resizing(&self) -> bool {
@@ -127,6 +141,10 @@ fn a_shard_keeps_its_old_size_and_knows_its_newcomers_until_it_has_settled() {
         [3, 4, 5, 6].map(|it| growing.joined_at(NodeId(it))),
         [None, Some(1), Some(1), Some(2)]
     );
+
+    growing.resize(nodes(&[1, 2, 4]));
+    assert_eq!((growing.size_at_rest(), &growing.joining[..]), (3, &[NodeId(4)][..]));
+    assert_eq!([3, 6].map(|it| growing.joined_at(NodeId(it))), [None, Some(2)]);
 
     let mut shrinking = Placement::new(nodes(&[1, 2, 3, 4, 5]));
     shrinking.resize(nodes(&[1, 2, 3]));

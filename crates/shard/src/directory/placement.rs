@@ -34,7 +34,7 @@ pub fn resize(view: &mut View, at: ShardEpoch, replicas: Replicas) -> Result<(),
     let (shard, placement) = (at.shard, current(view, at)?.clone());
     // A child must have its parent's keepers until it has started.
     let is_splitting = view.split().is_some_and(|it| [it.parent, it.child].contains(&shard));
-    if placement.is_moving() || !placement.has_started || is_splitting {
+    if !placement.may_resize() || is_splitting {
         return Err(format!("shard {shard} can change its size only while it is at rest"));
     }
     let mut lists = [placement.replicas, replicas];

@@ -365,10 +365,10 @@ fn a_shard_at_rest_gains_or_loses_two_keepers_on_machines_of_their_own() {
     directory.refuse(resize(0, "k0 k1 k2 k3 k3"), "of its own");
     directory.refuse(resize(0, "k0 k1 k2 k3 k9"), "of its own");
     (0..2).for_each(|_| directory.accept(resize(0, "k0 k1 k2 k3 k4")));
-    directory.refuse(resize(1, "k0 k3 k4"), "at rest");
     directory.accept(Change::Settle(at(1)));
     directory.accept(resize(1, "k0 k3 k4"));
     assert_eq!(directory.view.placement[&ShardId(0)].leaving, ["k1", "k2"].map(NodeId::of));
+    directory.refuse(resize(2, "k0 k1 k2 k3 k4"), "at rest");
 }
 
 /// The child may have been founded unknown to the directory, and then cannot elect without it.

@@ -184,6 +184,9 @@ fn three_survivors_go_down_to_three_replicas_and_then_outlive_a_full_restart() -
         let gone = [first, second].map(|it| NodeId::of(cluster.name(it)));
         [first, second].into_iter().for_each(|keeper| cluster.cut_power(keeper));
         cluster.run_for(3 * SECOND);
+        // This child never has five voters.
+        cluster.split(ShardId(0), 1 << 15);
+        assert!(cluster.run_until(20 * SECOND, |it| it.shard_count() == 2));
         cluster.order(Change::Resize {
             at: ShardEpoch { shard: ShardId::DIRECTORY, epoch: directory.epoch },
             replicas: directory.replicas.into_iter().filter(|it| !gone.contains(it)).collect(),
@@ -194,5 +197,41 @@ fn three_survivors_go_down_to_three_replicas_and_then_outlive_a_full_restart() -
         let survivors = cluster.keepers().into_iter().filter(|it| ![first, second].contains(it));
         survivors.for_each(|keeper| cluster.restart(keeper));
         assert_eq!(deposit(cluster, 1), Some(101));
+    })
+}
+
+/// A newcomer dies just as the directory begins to grow, or as the shard does.
+#[test]
+fn a_change_to_five_is_called_off_if_there_is_no_fifth_keeper_left() -> Result<(), Failure> {
+    (0..12).try_for_each(|seed| {
+        let mut plan = Plan::calm(seed);
+        plan.keepers = 5;
+        let mut cluster = Cluster::start(plan);
+        assert_eq!(deposit(&mut cluster, 100), Some(100));
+        cluster.run_for(5 * SECOND);
+        let newest = |it: &Cluster| it.views().max_by_key(|view| view.version).unwrap().clone();
+        let (before, watched) =
+            (newest(&cluster), [ShardId::DIRECTORY, ShardId(0)][seed as usize % 2]);
+        cluster.order_size(5);
+        assert!(cluster.run_until(20 * SECOND, |it| newest(it).placement[&watched].is_resizing()));
+        let newcomer = newest(&cluster).placement[&watched].joining[0];
+        let is_newcomer = |it: &Host| NodeId::of(cluster.name(*it)) == newcomer;
+        let dead = cluster.keepers().into_iter().find(is_newcomer).unwrap();
+        cluster.cut_power(dead);
+        cluster.run_for(5 * SECOND);
+        assert!(newest(&cluster).placement[&watched].is_resizing(), "seed {seed}");
+
+        let directory = newest(&cluster).placement[&ShardId::DIRECTORY].clone();
+        let mut living =
+            Vec::from_iter(directory.replicas.into_iter().filter(|it| *it != newcomer));
+        living.sort_by_key(|it| !before.gives(ShardId::DIRECTORY, *it));
+        cluster.order(Change::Resize {
+            at: ShardEpoch { shard: ShardId::DIRECTORY, epoch: directory.epoch },
+            replicas: living.into_iter().take(3).collect(),
+        });
+        let has_three = |it: &Placement| it.holders().count() == 3;
+        assert!(cluster.run_until(20 * SECOND, |it| shards_hold(it, has_three)), "seed {seed}");
+        assert_eq!(deposit(&mut cluster, 1), Some(101));
+        cluster.audit()
     })
 }

@@ -98,7 +98,9 @@ impl Survey<'_> {
     /// A seat that fails would stop the shard at the next restart of another, unless the rest are a cold
     /// quorum. So three seats go down to two, and five bear one absent keeper as they are.
     fn drop_failing(&self) -> Option<Change> {
-        let (quorum, at_rest) = (self.current.quorum(), Quorum::of(self.placement.replicas.len()));
+        // A shard that grows may wait long for its newcomers, and must bear meanwhile what three do.
+        let size = self.placement.size_at_rest().min(self.placement.replicas.len());
+        let (quorum, at_rest) = (self.current.quorum(), Quorum::of(size));
         let failing = self.current.electors().filter(|seat| self.is_failing(*seat));
         let is_borne =
             quorum == at_rest && quorum.seats() - failing.clone().count() >= quorum.cold();
@@ -173,11 +175,10 @@ impl Survey<'_> {
         self.staying().any(|seat| !self.holding.contains(&seat) && self.is(seat, |it| it.is_level))
     }
 
-    /// Four seats stop with a zone that has two. So three sound ones grow only once both newcomers are ready.
+    /// Four seats stop with a zone that has two. So three grow only once both newcomers are ready.
     fn awaits_newcomer(&self) -> bool {
         let is_ready = |node: &NodeId| self.state_of(*node).is_some_and(|it| it.is_level);
         self.current.quorum().seats() == self.placement.size_at_rest()
-            && self.current.electors().all(|seat| !self.is_failing(seat))
             && !self.placement.joining.iter().all(is_ready)
     }
 

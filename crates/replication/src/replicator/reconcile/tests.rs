@@ -118,15 +118,17 @@ fn a_keeper_that_returns_on_a_new_disk_gets_no_seat_before_it_can_vote() {
 }
 
 #[test]
-fn three_seats_grow_once_both_newcomers_are_ready_or_a_keeper_has_failed() {
+fn three_seats_grow_once_both_newcomers_are_ready_and_drop_a_dead_keeper_meanwhile() {
     let nodes = |letters: &[u8]| letters.iter().map(|it| NodeId((*it).into())).collect::<Vec<_>>();
     let mut placement = Placement::new(nodes(b"abc"));
     placement.resize(nodes(b"abcde").into_iter().collect());
     let mut members = membership("a1 b1 c1");
     members.epoch = placement.epoch;
-    for (seen, expected) in
-        [("a1 b1 c1 d1 e1-", None), ("a1 b1 c1 d1 e1", add("d1")), ("a1 b1 c1! d1 e1-", add("d1"))]
-    {
+    for (seen, expected) in [
+        ("a1 b1 c1 d1 e1-", None),
+        ("a1 b1 c1 d1 e1", add("d1")),
+        ("a1 b1 c1! d1- e1-", vacate("c1")),
+    ] {
         assert_eq!(change_of(&members, &placement, seen, &Machines::new()), expected, "{seen}");
     }
 }
