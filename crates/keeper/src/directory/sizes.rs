@@ -18,7 +18,26 @@ pub fn plan(survey: &mut Survey, weights: &Weights) -> Vec<Change> {
             survey.placements.entry(shard).and_modify(|placement| placement.resize(replicas));
         }
     }
+    for (&shard, placement) in &view.placement {
+        if let Some((from, to)) = swap(survey, shard, placement) {
+            changes.push(Change::Move { at: survey.epoch(shard), from, to });
+            survey.placements.entry(shard).and_modify(|placement| placement.replace(from, to));
+        }
+    }
     changes
+}
+
+/// A shard that shrinks keeps a leaver that still votes in place of a keeper that has failed.
+fn swap(survey: &Survey, shard: ShardId, placement: &Placement) -> Option<(NodeId, NodeId)> {
+    let is_due = placement.size_at_rest() > placement.replicas.len();
+    let is_lost = |it: &NodeId| is_due && survey.failed.contains(it) && !survey.votes(*it, shard);
+    let from = placement.replicas.into_iter().find(is_lost)?;
+    let may_stay = |it: &NodeId| {
+        survey.votes(*it, shard)
+            && survey.is_available(*it)
+            && survey.view.may_replace(placement, from, *it)
+    };
+    Some((from, placement.leaving.iter().copied().find(may_stay)?))
 }
 
 fn choose(

@@ -235,3 +235,21 @@ fn a_change_to_five_is_called_off_if_there_is_no_fifth_keeper_left() -> Result<(
         cluster.audit()
     })
 }
+
+/// A keeper that has just died may also be chosen to stay, as its last census is still fresh.
+#[test]
+fn a_change_to_three_ends_soon_although_a_keeper_that_was_to_stay_dies() -> Result<(), Failure> {
+    script(|cluster, _| {
+        let shard = |it: &Cluster| {
+            it.views().max_by_key(|view| view.version).unwrap().placement[&ShardId(0)].clone()
+        };
+        cluster.order_size(3);
+        assert!(cluster.run_until(20 * SECOND, |it| shard(it).is_resizing()));
+        let staying = shard(cluster).replicas[2];
+        let is_staying = |it: &Host| NodeId::of(cluster.name(*it)) == staying;
+        let dead = cluster.keepers().into_iter().find(is_staying).unwrap();
+        cluster.cut_power(dead);
+        assert!(cluster.run_until(20 * SECOND, |it| !shard(it).is_moving()));
+        assert_eq!(deposit(cluster, 1), Some(101));
+    })
+}
