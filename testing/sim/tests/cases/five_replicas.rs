@@ -155,7 +155,7 @@ fn shards_hold(cluster: &Cluster, like: impl Fn(&Placement) -> bool) -> bool {
     cluster.views().max_by_key(|view| view.version).unwrap().placement.values().all(like)
 }
 
-/// Zone 0 has the first and the fourth keeper, and the seventh joins it. It fails ever later in a move there.
+/// Zone 0 has the first, the fourth and the seventh keeper, and no other is free. It fails ever later in a move there.
 #[test]
 fn five_outlive_a_zone_with_its_workers_in_the_middle_of_a_move() -> Result<(), Failure> {
     (0..24).try_for_each(|seed| {
@@ -164,9 +164,12 @@ fn five_outlive_a_zone_with_its_workers_in_the_middle_of_a_move() -> Result<(), 
         (plan.workers, plan.worker_machines) = (15, 15);
         let mut cluster = Cluster::start(plan);
         assert_eq!(deposit(&mut cluster, 100), Some(100));
+        let keepers = cluster.keepers();
+        cluster.evacuate(keepers[5], true);
         cluster.run_for(10 * SECOND);
-        let (keepers, sharings) = (cluster.keepers(), count(&cluster, "a seat is shared"));
-        cluster.evacuate(keepers[3 * (seed as usize % 2)], true);
+        // The directory moves too, before the shard or after it.
+        let sharings = count(&cluster, "a seat is shared") + seed % 2;
+        cluster.evacuate(keepers[3], true);
         assert!(cluster.run_until(20 * SECOND, |it| count(it, "a seat is shared") > sharings));
         cluster.run_for(Duration::from_micros(200 * (seed / 2)));
         let zone = keepers.into_iter().step_by(3).chain(cluster.workers().into_iter().step_by(3));
