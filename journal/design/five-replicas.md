@@ -46,3 +46,20 @@ Crews are drawn afresh from whichever workers answer, so the loss of a zone need
 | Five replicas on six keepers | 0 of 16 | 0.48 s, when all restart |
 
 A zone of two that is lost while a third keeper restarts is three faults, and stops the shard as designed.
+
+The rest ran the `halvard` mix with a few tens of thousands of accounts, on five keepers and one busy host, in an optimised build.
+
+| At 40,000 a second, two runs each in turn | Three replicas | Five |
+| --- | --- | --- |
+| Keepers' processor time for each invocation | 204 and 203 µs | 243 and 242 µs |
+| All processes' | 317 and 316 µs | 348 and 351 µs |
+
+So five should commit about 84% of what three do where the keepers are the limit. The highest rate itself was not measured.
+
+| At 50,000 a second with five replicas, one run each | Failed calls | The slowest call |
+| --- | --- | --- |
+| Two keepers are killed | 0 | 117 ms |
+| A zone's two keepers and five workers are killed | 0 | 84 ms |
+| The same are frozen | 0 | 244 ms |
+
+`twinrun chaos --replicas 5 --keepers 6 --atomic` ran for 150 s while the size changed four times, and found no violation in 235,000 answers. Nothing has run at 120,000 a second, or on separate machines.
