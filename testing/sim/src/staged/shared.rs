@@ -48,6 +48,8 @@ enum Step {
     CallThrough(String, String, u64),
     /// Has another buyer take these steps.
     Ask(String, Vec<Step>),
+    /// The same in an atomic call.
+    Borrow(String, Vec<Step>),
 }
 
 /// Gives all that the buyer has ever read.
@@ -69,6 +71,7 @@ async fn buy(cx: Context<Buyer>, steps: Vec<Step>) -> Result<Vec<u64>> {
             Step::Call(key, value) => cx.call(&key, set::<false>, value).await?,
             Step::CallThrough(buyer, key, value) => _ = cx.send(&buyer, relay, (key, value)),
             Step::Ask(buyer, steps) => _ = cx.send(&buyer, read_all, steps),
+            Step::Borrow(buyer, steps) => cx.call(&buyer, read_all, steps).await?,
         }
     }
     Ok(cx.state().await.seen.clone())
@@ -210,6 +213,42 @@ fn a_shard_that_is_down_delays_every_kind_of_write_and_its_repeat_and_no_reader(
         assert!(cluster.succeeds(&write), "write {value}");
         assert_eq!(cluster.rate_in(2, &rate), value);
     }
+}
+
+#[test]
+fn a_write_that_is_delegated_to_its_busy_rate_waits_for_a_shard_that_is_down() {
+    let (mut cluster, rate) = (market(), key_in("rate", 0));
+    cluster.rate_in(2, &rate);
+    cluster.stop_shard(ShardId(2));
+    let is_up = |key: &String| Entity::new("buyer", key).unwrap().shard(SHARDS) != ShardId(2);
+    let buyers = (0..).map(|nth: u32| format!("of-{nth}")).filter(is_up);
+    let call = |(value, buyer): (u64, String)| {
+        cluster.order_to("buyer", &buyer, "buy", [Step::Call(rate.clone(), value)])
+    };
+    let writes = Vec::from_iter((1..=60).zip(buyers).map(call));
+    let answers = cluster.ask(Patience::insisting(3 * SECOND), writes.clone());
+    assert!(cluster.has_delegated());
+    let is_pending = |it| matches!(it, Ok(Answer::Concluded(it)) if it.sends == Sends::Pending);
+    assert!(answers.into_iter().all(is_pending));
+    cluster.revive_shards();
+    assert!(writes.iter().all(|it| cluster.succeeds(it)));
+}
+
+#[test]
+fn a_buyer_that_is_lent_to_a_shard_which_the_owner_cannot_reach_sees_no_earlier_rate() {
+    let (mut cluster, rate) = (market(), key_in("rate", 0));
+    cluster.rate_in(2, &rate);
+    cluster.tamper(|_, _, message| {
+        let envelope = message.pointer("/Stream").or(message.pointer("/Relayed/envelope"));
+        if envelope.is_some_and(|it| it["from"] == 0 && it["to"] == 2) {
+            *message = "Pong".into();
+        }
+    });
+    let write = cluster.order_to("rate", &rate, "set", 1);
+    assert!(!cluster.succeeds(&write));
+    assert_eq!(cluster.rate_in(1, &rate), 1);
+    cluster.buy(2, &[Step::Borrow(key_in("buyer", 1), vec![read(&rate)])]).unwrap();
+    assert_eq!(cluster.buy(1, &[]), Ok(vec![1, 1]));
 }
 
 #[test]
