@@ -54,3 +54,19 @@ So sharing is a fact of the cluster. The first handler that needs the type has i
 ## What the simulator found
 
 - **A lent entity was not copied when its type was declared.** The leader waited only for the loans that its search had seen, and a later loan made the replicas skip the entity. Such first copies now have the lowest stamp, and so can be made during a loan.
+- **A second deletion was answered before the first had spread.** Under a new key it finds nothing to delete, and succeeds with no commit. It now waits as a commit that changes nothing does.
+
+Ten bugs are planted as `shared-*`. Random seeds catch seven of them within 14 seeds. The other three have staged cases: a shard that passes no news on, a delegated write that is not awaited, and a read that is not kept across an inline effect.
+Random seeds did not find the delegated write in 150 s, and were not tried on the other two.
+
+## Cost
+
+These are callgrind's totals for 60 ticks of `twinrun-cost`, with its own driver, from one run each. The builds are the commit that added shared data to the runtime, with the ledger's `checkout`, and its parent.
+
+| Mix | Before | After |
+| --- | --- | --- |
+| `halvard` | 1,219 million | 1,229 million, or 0.8% more |
+| `atomic`, 6,000 purchases | | 3,427 million |
+| `atomic-shared`, 6,000 checkouts | | 1,588 million |
+
+On real processes, a development build passed the audit of `atomic-shared` at 3,000 a second. Its peak rate has not been measured.
