@@ -5,6 +5,7 @@ use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -52,24 +53,39 @@ pub fn give_way() {
     let _ = rustix::process::nice(5);
 }
 
+/// For a thread that computes for long spells. It takes no core from another when it wakes, and any
+/// other that wakes may take its own. It keeps its share of the processor, and so cannot starve.
+pub fn work_in_bulk() {
+    give_way();
+    schedule(libc::SCHED_BATCH, Duration::from_millis(20));
+}
+
 /// Lets the calling thread take a core from a running one as soon as it wakes, for no larger share of it.
-/// Linux does that for threads with short time slices since 6.12, and ignores the request before.
-#[allow(unsafe_code, reason = "no safe library offers this call")]
 pub fn wake_promptly() {
-    const SHORTEST_SLICE_NANOS: u64 = 100_000;
+    schedule(libc::SCHED_OTHER, Duration::from_micros(100));
+}
+
+/// Since Linux 6.12, a thread that wakes goes before one with a longer slice. Older kernels ignore the
+/// slice. A thread to which an operator has given another policy is left alone.
+#[allow(unsafe_code, reason = "no safe library offers these calls")]
+fn schedule(policy: libc::c_int, slice: Duration) {
     let Ok(niceness) = rustix::process::getpriority_process(None) else { return };
     let settings = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: 0,
-        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_policy: policy as u32,
+        sched_flags: 0,
         sched_nice: niceness,
         sched_priority: 0,
-        sched_runtime: SHORTEST_SLICE_NANOS,
+        sched_runtime: slice.as_nanos() as u64,
         sched_deadline: 0,
         sched_period: 0,
     };
     // SAFETY: the kernel only reads `settings`, which states its own size.
-    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const settings, 0) };
+    unsafe {
+        if libc::sched_getscheduler(0) == libc::SCHED_OTHER {
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const settings, 0);
+        }
+    }
 }
 
 /// Starts threads for a lane, which would otherwise pay for that and pass its own core on to them.

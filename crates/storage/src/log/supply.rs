@@ -14,7 +14,7 @@ use super::recovery::SET_ASIDE;
 use super::segment::{EXTENSION, Segment};
 use crate::directory::{delete_numbered_files, numbered_file};
 use crate::spares::Spares;
-use crate::threads::{Worker, give_way};
+use crate::threads::{Worker, work_in_bulk};
 use crate::volume::{self, PIECE_BYTES, Volume};
 
 const BLANK: &str = "blank";
@@ -41,7 +41,7 @@ impl Supply {
             let (dir, volume) = (dir.clone(), volume.clone());
             let (spares, is_ordered) = (spares.clone(), is_blank_ordered.clone());
             move |orders| {
-                give_way();
+                work_in_bulk();
                 for (number, ()) in (0..).zip(orders) {
                     let path = numbered_file(&dir, number, BLANK);
                     match make_blank(&volume, &path, segment_bytes) {

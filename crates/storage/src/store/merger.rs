@@ -20,7 +20,7 @@ use super::recycler::Recycler;
 use super::rewrite::Stage;
 use super::run::Run;
 use super::run_writer::RunPlan;
-use crate::threads::{Worker, give_way};
+use crate::threads::{Worker, work_in_bulk};
 use crate::volume::Volume;
 
 const RUNS_PER_MERGE_MIN: usize = 8;
@@ -91,7 +91,7 @@ fn spawn(
     work: impl Fn(&Arc<Layers>, Table) + Send + 'static,
 ) -> io::Result<Worker<Job>> {
     Worker::<Job>::spawn(name, move |jobs| {
-        give_way();
+        work_in_bulk();
         for (layers, table) in jobs {
             if let Some(layers) = layers.upgrade()
                 && !layers.is_abandoned.load(Ordering::Relaxed)

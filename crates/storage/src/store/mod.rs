@@ -67,7 +67,7 @@ use self::recycler::Recycler;
 use self::saver::{Job, Saver};
 pub use self::shard_store::ShardStore;
 use crate::budget::Budget;
-use crate::threads::{Starter, Worker, give_way, map_parallel};
+use crate::threads::{Starter, Worker, map_parallel, work_in_bulk};
 use crate::volume::{self, Volume};
 
 const LOADERS: usize = 16;
@@ -154,7 +154,7 @@ impl Stores {
             let (owners, recycler, cache) = (BTreeMap::new(), recycler.clone(), cache.clone());
             let saver = Saver { dir, volume, homes, owners, mergers, recycler, cache };
             Worker::spawn("store-saver", |jobs| {
-                give_way();
+                work_in_bulk();
                 saver.run(jobs)
             })
         };
