@@ -147,6 +147,7 @@ Each file is named after its symptom.
 - [Release 0.5 on many machines](design/runs-on-many-machines.md)
 - [Runs of the simulator and of chaos](design/test-runs.md)
 - [The beat, and cores of their own](design/the-beat.md)
+- [A carrier for the links, and what makes the tail](design/the-carrier.md)
 - [A bound on each pass](design/bounded-passes.md)
 - [Threads and batches](design/threads-and-batches.md)
 - [Threads and links](design/threads-and-links.md)
