@@ -10,7 +10,7 @@ Instead an ordinary run has a key index in place of its hashes, and a list of ch
 
 | How a cancellation finds its timer | Verdict |
 | --- | --- |
-| Read a block of every run | No. A table has up to 14 runs at 4 million rows, and a split's child needs the same search for each row that it is sent. |
+| Read a block of every run | No. A table can have 14 runs at 4 million rows, and a split's child needs the same search for each row that it is sent. |
 | A filter of 4 bits for each row, in memory | No. With the block index it is over a byte for each timer, and it still passes one absent key in seven. |
 | One filter for each run, on the disk | No. A merge would hold it whole, which is 500 MB for 200 million timers. |
 | **A filter of 240 bytes for each block, on the disk, with those of 16 blocks side by side** | **Chosen.** It takes no memory, and the page cache can keep the filters without the blocks. |
@@ -39,9 +39,20 @@ For the same reason a timer stays in the book if a note already cancels its ID.
 
 The delay is logged by each leader whose setting differs from the shard's row. That item is also the gate of the version, and it lets the simulator make nearly every timer distant.
 
+### What was measured
+
+A debug build on one host set a million timers for the same moment on 100,000 entities, cancelled a tenth of them, and had a keeper killed and started again.
+
+- That keeper's runs had 23,417 blocks, and their footers took 524 kB. From that, their index took about 0.7 bytes for each open timer. Dead rows can make it 2.5 times that, so these blocks were then doubled to 16 KiB. It was not measured again.
+- Each of the other 900,000 timers ran exactly once, and none was left 54 s after they were due.
+- 2,000 payments a second went on meanwhile, with no error and a clean audit. Their median took 0.9 s, against 40 ms before the timers were due. The host's load was about 180 on 32 cores, so this says little about a machine of its own.
+
+Five bugs were planted, and the combined simulation caught each within five seeds: a load that ignores a cancellation, a horizon that does not move back, a child that gets no horizon,
+a recovery that marks only the book, and a fetched range that misses later writes.
+
 ## Names
 
-A listing scanned every state of the cluster, and again every book, to check the rows against the shard's sum. Ten times the accounts made a listing of the same 111 names cost about ten times as much.
+A listing scanned every state of the cluster, and again every book, to check the rows against the shard's sum.
 
 | Option | Verdict |
 | --- | --- |
@@ -51,6 +62,16 @@ A listing scanned every state of the cluster, and again every book, to check the
 
 A store compares the old state in its cache with the new one, so a payment to an existing account writes no name. If the old one has left the cache, it writes the name again.
 The cached scans, their numbers in the cursor and the round trip that began each scan are gone.
+
+| The keepers' processor time for 111 names | Among 100,000 accounts | Among a million |
+| --- | --- | --- |
+| Release 0.6 | 0.04 s | 0.14 s |
+| Now, in a debug build | 0.03 s | 0.04 s |
+
+These are single runs of ten listings, and include what the keepers spend when idle.
+
+**What an old test showed.** A store whose states had all been deleted kept their names' files. Like the book, an ordered table was rewritten only once it had grown, and deletions are small.
+Each run now counts its deletions, and the table is rewritten once those are a quarter of its rows.
 
 ## For indexes
 
