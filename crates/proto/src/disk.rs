@@ -505,12 +505,22 @@ impl Memory {
 
 /// Keeps the rows that were [fetched](Store::fetch) with it in memory, until it and its clones are dropped.
 #[derive(Clone, Default)]
-pub struct Pin(Arc<()>);
+pub struct Pin {
+    holders: Arc<()>,
+    /// Its fetches may leave out states, once they have brought many bytes.
+    pub is_lenient: bool,
+}
 
 impl Pin {
+    /// For a holder that asks again for what has not come. Nobody knows how large a cold state is, and a
+    /// thousand of the largest must not come at once.
+    pub fn lenient() -> Self {
+        Self { is_lenient: true, ..Self::default() }
+    }
+
     /// Has a strong count for as long as the rows must stay.
     pub fn watch(&self) -> Weak<()> {
-        Arc::downgrade(&self.0)
+        Arc::downgrade(&self.holders)
     }
 }
 

@@ -43,7 +43,7 @@ impl Lookahead {
         if tables.store.reads_often() || tables.store.has_cold_states() {
             let seen = self.seen;
             for (index, payload) in entries.filter(|(index, _)| *index > seen) {
-                let pin = Pin::default();
+                let pin = Pin::lenient();
                 self.awaited.push_back((index, fetch_named(tables, index, payload, &pin)?));
                 self.pins.push_back((index, pin));
                 self.seen = index;

@@ -24,7 +24,7 @@ impl Leader {
             return Some(ask);
         }
         if self.cold_reads.waiting().len() < env.config.tuning.open_invocations {
-            self.cold_reads.push([ask.entity().clone()], (asker, ask));
+            self.cold_reads.push(ask.entity().clone(), (asker, ask));
         } else {
             let message = "too many reads wait for the disk".into();
             out.reply(asker, Reply::Unavailable { message });

@@ -248,6 +248,7 @@ impl Leader {
         let (now, may_work) = (env.now.moment, !self.is_work_held(env));
         let by_queues = if may_work { queues.next_wake(now, budget) } else { Moment::NEVER };
         if by_queues <= now
+            || self.cold_reads.has_new()
             || self.admission.has_ready(env, queues, budget)
             || self.sends.replies.can_recall(env, proposal)
         {

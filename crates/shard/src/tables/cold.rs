@@ -94,6 +94,8 @@ pub struct AwaitingStates<T> {
     work: VecDeque<T>,
     /// How much of the last work has come since the last poll.
     new: usize,
+    /// Whether any of that will not look again for its states.
+    needs_all: bool,
     fetches: VecDeque<Fetch>,
     /// Of the work that the last poll has given back.
     arrived: Vec<Pin>,
@@ -107,17 +109,29 @@ struct Fetch {
 
 impl<T> Default for AwaitingStates<T> {
     fn default() -> Self {
-        let (wanted, work, new, fetches, arrived) = Default::default();
-        Self { wanted, work, new, fetches, arrived }
+        let (wanted, work, new, needs_all, fetches, arrived) = Default::default();
+        Self { wanted, work, new, needs_all, fetches, arrived }
     }
 }
 
 impl<T> AwaitingStates<T> {
-    /// A poll must follow in the same pass.
-    pub fn push(&mut self, entities: impl IntoIterator<Item = Entity>, work: T) {
+    /// A poll must follow in the same pass. If the states are large, the work may come back without its own.
+    pub fn push(&mut self, entity: Entity, work: T) {
+        self.wanted.push(entity);
+        self.work.push_back(work);
+        self.new += 1;
+    }
+
+    /// The same, for work that comes back with all of these.
+    pub fn push_for_all(&mut self, entities: impl IntoIterator<Item = Entity>, work: T) {
+        self.needs_all = true;
         self.wanted.extend(entities);
         self.work.push_back(work);
         self.new += 1;
+    }
+
+    pub fn has_new(&self) -> bool {
+        self.new > 0
     }
 
     pub fn waiting(&self) -> &VecDeque<T> {
@@ -134,7 +148,8 @@ impl<T> AwaitingStates<T> {
 
     fn poll_store(&mut self, tables: &mut Tables) -> Vec<T> {
         if let work @ 1.. = std::mem::take(&mut self.new) {
-            let pin = Pin::default();
+            let needs_all = std::mem::take(&mut self.needs_all);
+            let pin = if needs_all { Pin::default() } else { Pin::lenient() };
             let ticket = tables.fetch_states(self.wanted.iter().map(name_of), &pin);
             self.fetches.push_back(Fetch { ticket, pin, work });
             self.wanted.clear();

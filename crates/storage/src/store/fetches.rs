@@ -22,6 +22,8 @@ const READERS: usize = 4;
 /// A key is forgotten when its row is written. One that is never written stays until at least this many
 /// others are remembered, and is then looked up on the lane.
 const REMEMBERED_KEYS: usize = if cfg!(test) { 8 } else { 1 << 15 };
+/// A fetch with a [lenient](Pin::lenient) pin brings no more states once it has this much.
+const LENIENT_BYTES: usize = if cfg!(test) { 1 << 10 } else { 4 << 20 };
 
 struct Lookup {
     table: Table,
@@ -35,6 +37,7 @@ struct Lookup {
 
 struct Batch {
     lookups: Vec<Lookup>,
+    max_bytes: usize,
     layers: Arc<Layers>,
     reply: Sender<Vec<Lookup>>,
     wake: Wake,
@@ -93,14 +96,20 @@ fn read_together(mut batches: Vec<Batch>) {
         batch.for_each(|layers, it| Layer::prefetch(layers, it.table, it.key()));
     }
     for mut batch in batches {
-        let store = batch.layers.clone();
-        batch.for_each(|layers, it| match Layer::find(layers, it.table, it.key()) {
-            Ok(None) => it.is_absent = true,
-            Ok(value) => it.value = value.filter(|_| it.table == Table::State),
-            // The lane would ask for a state again and again.
-            Err(damage) if it.table == Table::State => store.report(damage),
-            // It reads any other key itself, and meets the damage.
-            Err(_) => {}
+        let (store, mut bytes_left) = (batch.layers.clone(), batch.max_bytes);
+        batch.for_each(|layers, it| {
+            if bytes_left == 0 {
+                return;
+            }
+            match Layer::find(layers, it.table, it.key()) {
+                Ok(None) => it.is_absent = true,
+                Ok(value) => it.value = value.filter(|_| it.table == Table::State),
+                // The lane would ask for a state again and again.
+                Err(damage) if it.table == Table::State => store.report(damage),
+                // It reads any other key itself, and meets the damage.
+                Err(_) => {}
+            }
+            bytes_left = bytes_left.saturating_sub(it.value.as_ref().map_or(0, Vec::len));
         });
         if batch.reply.send(batch.lookups).is_ok() {
             (batch.wake)();
@@ -110,7 +119,7 @@ fn read_together(mut batches: Vec<Batch>) {
 
 impl Batch {
     /// `visit` gets a copy of the list of layers, so the lane never waits for its lock during a read.
-    fn for_each(&mut self, visit: impl Fn(&[Layer], &mut Lookup)) {
+    fn for_each(&mut self, mut visit: impl FnMut(&[Layer], &mut Lookup)) {
         for alike in self.lookups.chunk_by_mut(|one, next| one.table == next.table) {
             let layers = self.layers.of(alike[0].table);
             alike.iter_mut().for_each(|lookup| visit(&layers, lookup));
@@ -154,7 +163,8 @@ impl Fetches {
             self.pins.push_back(pin.clone());
             let reader = &readers[usize::from(layers.shard.0) % READERS];
             let (layers, reply, wake) = (layers.clone(), self.replies.0.clone(), wake.clone());
-            reader.send(Batch { lookups, layers, reply, wake });
+            let max_bytes = if pin.is_lenient { LENIENT_BYTES } else { usize::MAX };
+            reader.send(Batch { lookups, max_bytes, layers, reply, wake });
         }
         self.started
     }

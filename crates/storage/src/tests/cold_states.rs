@@ -216,3 +216,20 @@ fn a_book_that_outgrows_the_budget_exceeds_it_until_it_shrinks() {
         assert_eq!(disk.memory().unwrap().is_exceeded(), value.is_some());
     }
 }
+
+#[test]
+fn a_lenient_fetch_brings_only_some_bytes() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = lane_within(dir.path(), BUDGET).open(SHARD).store;
+    add_states(&mut *store, 0..2000, &mut Rows::new());
+    save(&mut *store, "head");
+    drop(store);
+    let mut store = lane_within(dir.path(), BUDGET).open(SHARD).store;
+    let (names, hasher) = (Vec::from_iter((0..100).map(name)), store.hasher());
+    let keys = Vec::from_iter(names.iter().map(|it| (Table::State, hasher.key(it))));
+    for (pin, expected) in [(Pin::lenient(), 1024_usize.div_ceil(48)), (Pin::default(), 100)] {
+        let ticket = store.fetch(&keys, &pin);
+        eventually(|| store.fetched() == ticket);
+        assert_eq!((0..100).filter(|number| has(&mut *store, *number)).count(), expected);
+    }
+}

@@ -6,6 +6,9 @@ use std::sync::Weak;
 use bytes::Bytes;
 use twinrun_proto::disk::Pin;
 
+/// How many states a fetch with a lenient pin brings.
+const LENIENT_STATES: usize = 4;
+
 pub struct Cache {
     room: usize,
     /// Oldest first.
@@ -30,7 +33,9 @@ impl Cache {
 
     pub fn fetch<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>, pin: &Pin) {
         let keys = Vec::from_iter(keys.map(Bytes::copy_from_slice));
-        self.on_their_way.extend(keys.iter().cloned());
+        let most = if pin.is_lenient { LENIENT_STATES } else { usize::MAX };
+        let cold = Vec::from_iter(keys.iter().filter(|key| !self.has(key)).take(most).cloned());
+        self.on_their_way.extend(cold);
         self.pins.push((pin.watch(), keys));
         self.evict();
     }

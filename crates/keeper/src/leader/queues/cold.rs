@@ -20,7 +20,7 @@ impl Queues {
         let entity = &self.entities[id].entity;
         let has_state = tables.has_state(entity);
         if !has_state {
-            self.cold.push([entity.clone()], ColdWork::Run(entity.clone()));
+            self.cold.push(entity.clone(), ColdWork::Run(entity.clone()));
         }
         has_state
     }
@@ -30,7 +30,7 @@ impl Queues {
         let entity = self.open[slot].request.entity();
         let has_state = tables.has_state(entity);
         if !has_state {
-            self.cold.push([entity.clone()], ColdWork::Prelude(slot));
+            self.cold.push(entity.clone(), ColdWork::Prelude(slot));
         }
         has_state
     }
@@ -44,7 +44,7 @@ impl Queues {
         let hosts = Vec::from_iter(self.loans.hosts_of_new_loans());
         let has_states = hosts.iter().all(|host| tables.has_state(host));
         if !has_states && !self.cold.waiting().iter().any(|it| matches!(it, ColdWork::Loans)) {
-            self.cold.push(hosts.into_iter().cloned(), ColdWork::Loans);
+            self.cold.push_for_all(hosts.into_iter().cloned(), ColdWork::Loans);
         }
         has_states
     }

@@ -66,7 +66,8 @@ impl Queues {
         {
             self.wake(entity);
         }
-        for _ in 0..SERVED_AT_A_TIME {
+        // A cold entity takes no room yet, so a whole line could otherwise be fetched for a little.
+        for _ in self.cold.waiting().len()..SERVED_AT_A_TIME {
             let next = self.lines.pop(|account, _| budget.has_room(account, Amount::NONE));
             let Some((account, queue)) = next else { break };
             self.entities[queue].awaits.retain(|it| *it != account);

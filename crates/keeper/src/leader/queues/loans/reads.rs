@@ -149,7 +149,7 @@ impl Loans {
         {
             let entities = Vec::from_iter(read.cloned());
             if !self.arrivals.is_empty() {
-                self.cold_arrivals.push(entities, std::mem::take(&mut self.arrivals));
+                self.cold_arrivals.push_for_all(entities, std::mem::take(&mut self.arrivals));
             }
         }
         self.arrivals.extend(self.cold_arrivals.poll(tables).into_iter().flatten());
