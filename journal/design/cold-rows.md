@@ -1,11 +1,11 @@
 # Cold rows: states as a cache, and an ordered table on the disk
 
-This is a design, with the measurements behind it. Only the files of the ordered table are built, in [a patch](cold-rows.patch), and nothing uses them yet.
+This page has the cache of states and the budget of memory as they were built, and the trial of storage libraries that came before them and the ordered table.
 
 ## The problem
 
-Every state and timer is in the memory of three keepers. An account takes 113 bytes there and a card hold 480, so a keeper with 64 GB
-is full after 115 million holds. The aim is a billion entities and 200 million timers, on these terms:
+Every state and timer was in the memory of three keepers. An account took 113 bytes there and a card hold 480, so a keeper with 64 GB
+was full after 115 million holds. The aim is a billion entities and 200 million timers, on these terms:
 
 - A cold entity takes under 8 bytes of memory, and a distant timer under 1.
 - No lane waits for a disk, and no verdict depends on what a replica has cached.
@@ -80,20 +80,55 @@ checkpoint, fork, scrub and erasure beside those that IDs need anyway. What is n
 | Move idle entities to a second table by a logged step | No. It would put the cache into the protocol, and every replica would need the same memory. |
 | **Keep the runs as they are, give them locators, and make today's table in memory a cache of single rows** | **Chosen.** No row, entry, backup or sum changes. |
 
-- **Memory.** A locator names the newest run that has a row, so a cold state costs one read and a new entity none. It took 4.3 bytes above, with nearly two stored versions for each live row.
-  There are at most 2.5, which is under 6 bytes. The locators share the index cache, which coarsens them when it is short.
-- **A complete cache costs nothing new.** While a store has evicted no row, a miss means absent, no fetch is made, and no locator is built or loaded. The first time that it is short of room, it builds them in the background, and evicts only after that.
-  The same step serves the runs of earlier releases. A start loads every row if they all fit, and otherwise none.
-- **Eviction** is a clock over the pages, with one bit in each row's slot. It skips rows that are pinned, and rows whose last change is not yet in a run. A second and third bit hold the generation of that change.
-  So the list of changes stays unsearchable, which [gained](storage.md#wrong-guess-a-cache-miss-costs-100-ns) 0.6 µs a write. On a full disk nothing is spilled, so the store becomes congested and writes are refused.
-- **Pins.** A fetch pins its keys until the caller releases them. Its result enters the cache only if the row is not there, and a pinned row never leaves, so a result cannot be stale. An absent row is cached as absent, and so is a deletion until it is in a run.
-- **Answers never depend on the cache.** A read that was not fetched reads the disk on the lane, gives the same answer, and is counted. The simulator fails if that count is not zero. A read that fails is `Damaged`, never absent.
-  A locator that is damaged in memory gives one replica an old state or none, and its verdict then differs from the others'.
+One rule keeps the answers right: a row leaves memory only once its last change is in a run. So the runs alone can answer for any row that is not in memory, and the list of changes stays unsearchable, which
+[gained](storage.md#wrong-guess-a-cache-miss-costs-100-ns) 0.6 µs a write. The marks for the clock fit in the three spare bits of a row's slot.
 
-By Che's approximation, a cache with a tenth of 30 million accounts answers 81% of reads under Zipf 0.99. At 1.8 commits a call, 60,000 calls a second then need up to 21,000 reads a second on each replica, or a fifth of a core.
-A call waits for two in a row, the leader's and a follower's. A direct read of 8 KiB took 76 µs here at the median and 3.5 ms at the 99th percentile, on the busy host.
+### Never waiting for the disk
+
+| Option | Verdict |
+| --- | --- |
+| Name the states of every kind of item in advance, and pin an entity for as long as it has a queue | No, although it was the plan. Some items learn their entity from a row, every new item would have to be named, and a store that turned cold would have queues without pins. |
+| Go on with a cold state taken as absent, to find all that an entry needs, and then throw the result away | No. Checks would run on rows that never existed together. |
+| **Ask at the point of use. An entry that meets a cold state is undone, and applied again when that has come** | **Chosen.** It is right for any item. Followers still name turns and reads in advance, but only for speed. |
+
+Undoing an entry is what a change of leader already did. The one new duty is to reset what an entry gathers while it is applied. A leader's reads outside the log must still ask first.
+Reading the code found eight of those and missed one, in a recovery's search. The simulator found that in 2 seeds of 300.
+
+A pin is a value that unpins when it is dropped, in place of a call to release, so a deposed leader cannot leak one. Nobody knows a cold state's size before it is read, so most fetches stop at 4 MiB and their callers ask again.
+
+### What became simpler than the plan
+
+- **Every run of states is written with a locator**, and none is ever joined into a bundle. Building them only once a store turned cold needed a second pass, and a stage in which it could not evict. A cold store merges by eights instead. The runs of earlier releases are merged once.
+- **A cold store estimates its size** from the first 4,096 rows of a pass, which are a fair sample as runs are in the order of their hashes. So the manifest is unchanged. The estimate only decides when to split, merge or load.
+- **The scrub keeps its pace** of 8 MB a second for each shard, which never depended on what is in memory.
+
+### Wrong guesses
+
+- At first, any store that was short of room moved the clock's hand. A small store's one page is a whole lap, so it would have emptied the others. The hand now moves by the bytes that are added.
+- A row's generation has three values. An idle store never moves on to the next, so a third of its rows passed for unsaved for ever. The test of an idle store beside a busy one showed it.
+
+### Measurements
+
+Three keepers and six workers shared one host, whose load from other work was 55 to 200 on 32 cores. There were 10 million accounts and the `halvard` mix. Each row is one run, and passed its audit with no read on a lane.
+The latencies are mostly the host's. The bench reads the accounts of a run beforehand, which warms the cache, so only the smallest budget shows misses.
+
+| `--memory-mb` | States in memory | Calls a second | Cold reads a second on a keeper | Keepers' seconds for 1,000 calls | p99 |
+| --- | --- | --- | --- | --- | --- |
+| 16000 | All | 30,000 | 0 | 0.164 and 0.176 | 287 and 34 ms |
+| 512 | 8% | 30,000 | About 2,000 | 0.200 and 0.190 | 34 and 31 ms |
+| 128, with the runs dropped from the page cache twice a second | 3% | 29,800 | 31,000 | 0.277 | 29 ms |
+| 128, just after a start | 3% | 27,700 of 30,000, and the rest failed | 31,000 | 0.323 | |
+
+The cause of those failures was not traced. That keeper needed 117 of its 128 MiB just before, so they may have been its 429s.
+
+With 512 MiB and 20,000 calls a second, a keeper was killed and started again. No call failed, and it voted in all shards after 4.5 s. A start of the whole cluster took 2.7 to 5.3 s, and 18 s with 128 MiB.
+Nearly all of that is replaying the log. A run at the lowest priority, on the same host, took 18 s for that restart and failed a fifth of its calls.
+
+When all fits, the functions that write and read a state took 1.9% of a keeper's samples, and the whole saver 1.8%. They did nearly all of that work before too. No run compared the two builds.
 
 ## Ranges that no single keeper can shorten
+
+This part is the design as it was first made. [The ordered table](ordered-table.md) says what was built, and why it differs.
 
 | Option | Verdict |
 | --- | --- |
@@ -133,51 +168,34 @@ Index entries come from handlers, so they are agreed rows, beside the timers.
 
 ## One budget
 
-`--memory-mb` is half of the machine's or the container's memory by default, and replaces `--index-cache-mb`. The rest is for the page cache and the allocator, which [holds far more than is live](../bugs/keepers/memory-creeps.md).
-Changes that wait to be spilled, the books and open calls are served first. Locators come next, with up to a quarter, and states get what is left. A store's changes alone can reach 16 MiB for each table, so the spill size must follow the budget and the number of shards.
+`--memory-mb` is half of the machine's or the container's memory by default. The first version counted its rows, and left a quarter for everything else. That was far off:
+
+| Counted, in MiB | 30 | 192 | 768 |
+| --- | --- | --- | --- |
+| Resident, after funding accounts at full speed | 355 | 675 to 771 | 1,539 to 1,571 |
+
+That is about 420 MiB, and three bytes for every two. Giving freed memory back to the system saved only about a tenth. The budget now allows for both terms, and keepers with 1,024 MiB ended the same load at 1,059 to 1,091.
+All locators and changes together were then counted as 7 to 8.5 bytes for each of the 10 million entities, with its key and its history. A start also read eight segments of the log at once, which took 512 MiB, and now goes by the budget.
+
+| Option | Verdict |
+| --- | --- |
+| Evict while the resident size is over the budget | No. A keeper [keeps freed memory](../bugs/keepers/memory-creeps.md), so that size never falls, and the cache would empty itself. |
+| Only a leader's own memory refuses calls | No. A follower must apply whatever is logged. It now tells its leader, unless its disk is merely behind, in which case it stops applying. |
+
 The budget is a keeper's own, so it may refuse a call but never void an item.
 
-## The order of work
+## Planted bugs
 
-Step 0 comes first. A, B and C then go side by side, and each step can land alone unless it says otherwise. A and C both change `home.rs`, `merger.rs` and `fetches.rs`, so A1 and A3 should land before C2. Paths are under `crates/`.
-
-| Step | Files | Work |
-| --- | --- | --- |
-| 0 | `proto/src/disk.rs`, `shard/src/rig.rs`, `keeper/src/leader/rig.rs`, and `testing/sim/src/disk/store.rs` | Agree on `Store::release(ticket)`, `fetch_range` and `range`, and land each with its first user. The simulator's store gets a cache of a few rows, and counts reads that were not fetched. |
-
-**A. The cache of states**
-
-| Step | Files | Work |
-| --- | --- | --- |
-| A1 | `storage/src/store/`: `layers.rs`, `run_writer.rs`, `bundle.rs`, `merger.rs`, `home.rs` | Split `is_resident` into two questions: whether a table's runs are searched, and whether it is merged when stale. Build locators for state runs from `hashes_of`, and write them once a store has evicted. A full merge must also take the bundles that are still growing. |
-| A2 | `page.rs`, `row_map.rs`, a new `state_cache.rs`, `tables.rs` | The clock, the generations and absent rows. `state_bytes` counts from the replaced row, is saved in the manifest, and is set right by each full merge. |
-| A3 | `fetches.rs`, `shard_store.rs` | Pins, and fetches that bring values back. Run the model test with a cache of ten rows. |
-| A4 | `shard/src/sample.rs`, `shard/src/tables/state.rs` | Read by a scan, and delete `visit_state`. |
-| A5 | a new `storage/src/budget.rs`, `index_cache.rs`, `lib.rs`, `server` | The budget, its metric and its alert. **Eviction is turned on here, after B1 and B2.** |
-| A6 | `keeper/src/config.rs`, `keeper/src/replica/timing.rs` | Split at 8 GiB of states in place of 1, as a merge takes at most 32. Pace the scrub by the store's size. |
-
-**B. Fetching ahead, and the quota**
-
-| Step | Files | Work |
-| --- | --- | --- |
-| B1 | `shard/src/lookahead.rs` | Name the states of every item, with no default arm: turns, reads, queries, loans, accepted sends, deletions and a split's rows. Release them once the entry is applied. |
-| B2 | `keeper/src/leader/`: `arrivals.rs`, `admission.rs`, `queues/entities.rs`, `queues/starting.rs`, `queues/loans/` | A queue pins its entity for as long as it exists, and starts no run before that. Reads and questions wait in `Arrivals`. Refuse an overload before fetching for it. |
-| B3 | `keeper/src/leader/endings/` | An outcome that cancels a distant timer waits for that range before it is logged. It follows C3. |
-| B4 | `keeper/src/leader/budget/`, `shard/src/policies.rs` | The logged quota of stored sends. Delete `brake.rs` and `multipliers.rs`. |
-
-**C. The ordered table**
-
-| Step | Files | Work |
-| --- | --- | --- |
-| C1 | `storage/src/store/ordered/` | **In the patch, with its tests:** runs in key order on today's files and frames, and a merged pass from any key. `git apply` it, and land it with C2, without its `allow(dead_code)`. |
-| C2 | `proto/src/disk.rs`, `home.rs`, `merger.rs`, `scan.rs`, `fetches.rs` | Append `Table::Ordered` to `ALL` and `DIVIDED`. Its changes gather in a `BTreeMap`, and `layers.rs` and `saver.rs` take its kind of layer. Pad older manifests. It is merged by eights, and whole when it is stale, as the book is. |
-| C3 | `shard/src/rows/{mod,timers}.rs`, `sends/timers.rs`, `entry/mod.rs`, `reruns.rs`, `lookahead.rs`, `keeper/src/leader/background/timers.rs` | The horizon, which a split copies, and `Load`. |
-| C4 | `shard/src/{lists,selection,sample}.rs`, `sends/fired.rs`, `tables/subtotal.rs`, `deletion/search.rs`, `keeper/src/image.rs`, `cut/src/parts.rs` | Whatever reads timers reads both tables. Lands with C3. |
-| C5 | `storage/src/store/tables.rs`, `shard/src/selection.rs`, `keeper/src/leader/background/names.rs` | Derived names and logged pages. Delete `first_keys` and the cached scans. |
-
-Plant a bug for each rule: a fetch that overwrites a newer row, an eviction before the spill, a failed read taken as absent, a leader that lacks one distant timer, and a recovery that marks only the book.
+| Bug | Caught by |
+| --- | --- |
+| A fetch overwrites a newer row, a row leaves before it is saved, or a pinned row leaves | The store's test against a model |
+| A failed read is taken as absent | The store's test of damaged runs |
+| `cold-absent`, `cold-undo` and `cold-run` | The simulator |
 
 ## Open
 
-- A split's child loads no timers until it has its slots. Whether the parent's horizon always reaches it with the rows that it has moved needs a scripted case before C3.
-- The locators of states were measured at nearly two versions for each row, not at 2.5, and never with the files on a real disk.
+- Stored sends have no quota. The budget refuses only new calls, so sends that multiply are still left to the brake.
+- A follower that catches up pins the states of a whole batch of entries. Thousands of reads of different large states could take it past its budget.
+- A leader learns only by applying an entry that it lends a cold entity or repeats a cold entity's key, and starts no runs during that read.
+- Why the allocator holds half as much again was not traced. Pages that grow by a sixteenth at a time are the first suspect.
+- The largest run had 10 million entities.
