@@ -123,7 +123,11 @@ pub type Stages = [Latency; STAGES.len()];
 
 impl Latency {
     fn record(&mut self, latency: Duration) {
-        let micros = u64::try_from(latency.as_micros()).unwrap_or(u64::MAX);
+        self.record_micros(u64::try_from(latency.as_micros()).unwrap_or(u64::MAX));
+    }
+
+    #[inline]
+    fn record_micros(&mut self, micros: u64) {
         self.buckets[LATENCY_BOUNDS_US.partition_point(|bound| *bound < micros)] += 1;
         self.sum_us = self.sum_us.saturating_add(micros);
     }
@@ -240,7 +244,7 @@ impl Meter {
         let stages = if is_send { send_stages } else { call_stages };
         let ends = began.into_iter().skip(1).chain([now]);
         for ((stage, start), end) in stages.iter_mut().zip(began).zip(ends) {
-            stage.record(end - start);
+            stage.record_micros(end.0.saturating_sub(start.0));
         }
     }
 

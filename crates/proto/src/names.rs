@@ -122,7 +122,8 @@ impl Entity {
 
     /// Decoding does not validate, so whoever admits an entity from outside calls this.
     pub fn check(&self) -> Result<(), BadName> {
-        Self::check_parts(self.kind(), self.key())
+        let (kind, key) = Self::parts(self.as_str());
+        Self::check_parts(kind, key)
     }
 
     #[inline]

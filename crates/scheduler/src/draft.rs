@@ -8,16 +8,10 @@ use twinrun_proto::shared::SharedTable;
 use twinrun_proto::worker::{Predecessor, Runs};
 
 use crate::attempt::OpenRun;
-use crate::queue::Work;
+use crate::queue::{Size, Work};
 use crate::{Input, JobStep, Ticket};
 
-/// Room for a usual dispatch, so that its columns seldom move as they grow.
-const USUAL_RUNS: usize = 24;
-const USUAL_BYTES: usize = 4096;
-/// A draft that outgrows that belongs to a busy shard, and is given this many times as much again at
-/// once. None starts so large, as costly handlers keep thousands of small ones open.
-const BUSY_GROWTH: usize = 3;
-
+#[derive(Default)]
 pub struct Draft {
     pub encoded: Vec<u8>,
     pub tickets: Vec<Ticket>,
@@ -28,19 +22,6 @@ pub struct Draft {
     pub predecessors: Vec<Predecessor>,
     /// That of all its jobs.
     pub shared: SharedTable,
-}
-
-impl Default for Draft {
-    fn default() -> Self {
-        Self {
-            encoded: Vec::with_capacity(USUAL_BYTES),
-            tickets: Vec::with_capacity(USUAL_RUNS),
-            runs: Vec::with_capacity(USUAL_RUNS),
-            steps: Vec::with_capacity(USUAL_RUNS),
-            predecessors: Vec::new(),
-            shared: SharedTable::default(),
-        }
-    }
 }
 
 impl Draft {
@@ -57,12 +38,6 @@ impl Draft {
                 None
             }
         };
-        if self.runs.len() == USUAL_RUNS {
-            self.encoded.reserve(BUSY_GROWTH * USUAL_BYTES);
-            self.tickets.reserve(BUSY_GROWTH * USUAL_RUNS);
-            self.runs.reserve(BUSY_GROWTH * USUAL_RUNS);
-            self.steps.reserve(BUSY_GROWTH * USUAL_RUNS);
-        }
         let first = self.steps.len();
         let place = Runs::put_start(record.unwrap_or_default(), steps.len(), &mut self.encoded);
         for step in steps {
@@ -76,6 +51,20 @@ impl Draft {
 }
 
 impl Work for Draft {
+    fn with_room_for(Size { jobs, steps, bytes }: Size) -> Self {
+        Self {
+            encoded: Vec::with_capacity(bytes),
+            tickets: Vec::with_capacity(jobs),
+            runs: Vec::with_capacity(jobs),
+            steps: Vec::with_capacity(steps),
+            ..Self::default()
+        }
+    }
+
+    fn jobs(&self) -> usize {
+        self.tickets.len()
+    }
+
     fn tickets(&self) -> impl Iterator<Item = Ticket> {
         self.tickets.iter().copied()
     }

@@ -13,11 +13,14 @@ use crate::timing::{BATCH_COMPUTING, COSTLY_STEP};
 
 /// A batch is closed at this size, as a larger flush ends sooner when crews share it.
 const BATCH_STEPS: usize = 256;
+/// One large state must not make every later batch start large.
+const MOST_ROOM_BYTES: usize = 64 << 10;
 /// So many probes in a row that find no worker show that the rest will not either.
 const PROBE_MISSES: usize = 8;
 
 /// Jobs or preludes that will share a message.
-pub trait Work: Default {
+pub trait Work {
+    fn with_room_for(size: Size) -> Self;
     fn tickets(&self) -> impl Iterator<Item = Ticket>;
 
     /// The first one's.
@@ -25,10 +28,30 @@ pub trait Work: Default {
         self.tickets().next().expect("a batch is never empty")
     }
 
+    fn jobs(&self) -> usize;
     fn steps(&self) -> usize;
     fn bytes(&self) -> usize;
     /// Leaves out those of a shard.
     fn cancel(&mut self, shard: ShardId);
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Size {
+    pub jobs: usize,
+    pub steps: usize,
+    pub bytes: usize,
+}
+
+impl Size {
+    /// What the next batch should have room for, so that its columns seldom move as they grow.
+    fn after(self, work: &impl Work) -> Self {
+        let next = |usual: usize, last: usize| (last + last / 4).max(usual - usual / 8);
+        Self {
+            jobs: next(self.jobs, work.jobs()),
+            steps: next(self.steps, work.steps()),
+            bytes: next(self.bytes, work.bytes()).min(MOST_ROOM_BYTES),
+        }
+    }
 }
 
 pub struct Batch<W> {
@@ -44,11 +67,13 @@ pub struct Queue<W> {
     by_demand: Vec<(Demand, VecDeque<(Cost, W)>)>,
     /// Each with the time from which its worker must have been heard.
     probes: VecDeque<(Demand, Moment, W)>,
+    /// By [`sort_of`].
+    usual: [Size; 3],
 }
 
 impl<W: Work> Queue<W> {
     pub fn new() -> Self {
-        Self { by_demand: Vec::new(), probes: VecDeque::new() }
+        Self { by_demand: Vec::new(), probes: VecDeque::new(), usual: Default::default() }
     }
 
     /// The batch to which so many `steps` of this cost are to be added.
@@ -59,14 +84,14 @@ impl<W: Work> Queue<W> {
             true => 0,
             false => self.place_of(demand),
         };
-        let batches = &mut self.by_demand[at].1;
+        let (demand, batches) = &mut self.by_demand[at];
         let has_room = |(so_far, work): &(Cost, W)| {
             work.steps() < BATCH_STEPS
                 && work.bytes() < BATCH_BYTES
                 && so_far.computing + cost.computing <= BATCH_COMPUTING
         };
         if !batches.back().is_some_and(has_room) {
-            batches.push_back(Default::default());
+            batches.push_back((Cost::default(), W::with_room_for(self.usual[sort_of(demand)])));
         }
         let (so_far, work) = batches.back_mut().expect("one has room");
         *so_far += cost;
@@ -135,6 +160,7 @@ impl<W: Work> Queue<W> {
         let (demand, queue) = &mut self.by_demand[at];
         let (cost, work) = queue.pop_front()?;
         pool.count_steps(work.steps());
+        self.usual[sort_of(demand)] = self.usual[sort_of(demand)].after(&work);
         let demand = if queue.is_empty() { self.by_demand.remove(at).0 } else { demand.clone() };
         Some(Batch { demand, build, crew, cost, work })
     }
@@ -158,6 +184,11 @@ impl<W: Work> Queue<W> {
         }
         None
     }
+}
+
+/// Batches of one sort are alike in size. Costly handlers keep thousands of small ones open.
+fn sort_of(demand: &Demand) -> usize {
+    if demand.is_costly { 2 } else { usize::from(demand.crew.is_some()) }
 }
 
 /// How many of a run's first steps fit in one dispatch. It is never less than one.

@@ -56,6 +56,15 @@ impl EntityAsk {
             Self::Cancel(cancellation, ..) => &cancellation.entity,
         }
     }
+
+    /// The seal of the bytes of that entity's name.
+    #[inline]
+    pub fn entity_hash(&self) -> Seal {
+        match self {
+            Self::Invoke(request) => request.entity_hash(),
+            _ => Seal::of_bytes(self.entity().as_str().as_bytes()),
+        }
+    }
 }
 
 pub struct Admission {

@@ -11,7 +11,7 @@
 //! | `context` | Lends the queues, the budget and the proposal to all other parts. |
 //! | `budget` | Says how much work of each class may be in hand, and whose. |
 //! | `admission` | Checks clients' calls, and answers repeats. `arrivals` has their keys looked up, and `key_expiry` says which are too old. |
-//! | `cold_reads` | Has reads wait for states that are not in memory. |
+//! | `new_reads` | Fetches the states of a pass's reads together. |
 //! | `waiting_calls` | Starts new calls, has a burst wait, and refuses an overload. `read_shedding` refuses one of reads. |
 //! | `queues` | Keeps the open invocations, and starts each entity's runs. |
 //! | `endings` | Turns what comes back from a crew into log items. |
@@ -32,7 +32,6 @@ mod arriving;
 mod audit;
 mod background;
 mod budget;
-mod cold_reads;
 mod context;
 mod doubts;
 mod effects;
@@ -43,6 +42,7 @@ mod invocation;
 mod key_expiry;
 mod listing;
 mod lookup_pace;
+mod new_reads;
 mod observation;
 mod office;
 mod operator;
@@ -75,7 +75,7 @@ use twinrun_proto::Moment;
 use twinrun_proto::disk::Damaged;
 use twinrun_scheduler::Scheduler;
 use twinrun_shard::entry::EntryWriter;
-use twinrun_shard::{Applied, AwaitingStates, Tables};
+use twinrun_shard::{Applied, Tables};
 
 use self::admission::Admission;
 pub use self::admission::EntityAsk;
@@ -86,6 +86,7 @@ pub use self::effects::Backlog;
 use self::effects::Effects;
 use self::endings::{Endings, Waits};
 use self::fences::Fences;
+use self::new_reads::NewReads;
 use self::policies::ShardPolicies;
 pub use self::proven::Proofs;
 pub use self::queues::Suspensions;
@@ -93,7 +94,6 @@ use self::sends::{Inbox, Sends};
 use self::sharing::Sharing;
 use self::splitter::Splitter;
 use self::takeover::Takeover;
-use crate::asker::Asker;
 use crate::busy_share::Pressure;
 use crate::env::Env;
 use crate::out::Out;
@@ -101,7 +101,7 @@ use crate::out::Out;
 pub struct Leader {
     core: Core,
     admission: Admission,
-    cold_reads: AwaitingStates<(Asker, EntityAsk)>,
+    new_reads: NewReads,
     waits: Waits,
     sends: Sends,
     effects: Effects,
@@ -141,7 +141,7 @@ impl Leader {
         scheduler.follow(self.core.proposal.shard, self.policies.overriding.as_ref());
         self.policies.offer_lost(env, out);
         self.policies.suggest_hold(env, out);
-        self.poll_cold_reads(env, tables, out)?;
+        self.admit_reads(env, tables, out)?;
 
         let cx = &mut self.core.context(env, tables, out);
         self.takeover.poll(cx)?;
@@ -181,6 +181,7 @@ impl Leader {
             }
             self.effects.follow_rows(env, cx.tables)?;
             self.effects.poll(env, scheduler, cx.proposal, cx.out);
+            self.effects.rest_if_busy(env.now.moment, cx.budget.load.per_second());
         }
         let may_work = !self.is_work_held(env);
         let cx = &mut self.core.context(env, tables, out);
@@ -248,7 +249,7 @@ impl Leader {
         let (now, may_work) = (env.now.moment, !self.is_work_held(env));
         let by_queues = if may_work { queues.next_wake(now, budget) } else { Moment::NEVER };
         if by_queues <= now
-            || self.cold_reads.has_new()
+            || self.new_reads.has_ready()
             || self.admission.has_ready(env, queues, budget)
             || self.sends.replies.can_recall(env, proposal)
         {

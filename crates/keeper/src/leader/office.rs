@@ -78,7 +78,7 @@ impl Leader {
             takeover: Takeover::load(tables)?,
             sharing: Sharing::load(tables)?,
             splitter: Splitter::load(now, shard, tables)?,
-            cold_reads: Default::default(),
+            new_reads: Default::default(),
             must_restate_view: false,
             has_logged_start: false,
             has_unapplied_doubt: false,

@@ -30,11 +30,14 @@ impl Leader {
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        if !self.splitter.owns(ask.entity()) {
+        if matches!(ask, EntityAsk::Read { .. }) {
+            self.new_reads.push(asker, ask);
+            return Ok(());
+        }
+        if !self.splitter.owns(ask.entity_hash()) {
             out.reply(asker, Reply::Moving);
             return Ok(());
         }
-        let Some(ask) = self.unless_cold(env, asker, ask, tables, out) else { return Ok(()) };
         self.admission.handle(&mut self.core.context(env, tables, out), asker, ask)
     }
 

@@ -10,7 +10,7 @@ use twinrun_proto::worker::{FromWorker, Preludes, Stamp, Steps, ToWorker};
 use twinrun_proto::{BuildId, NodeId, ShardId};
 
 use super::{Age, Assignment, Presence, Setback};
-use crate::queue::{Batch, Work};
+use crate::queue::{Batch, Size, Work};
 use crate::{Context, Ended, PreludeEnd, Recording, Ticket};
 
 /// Preludes that wait for a worker.
@@ -28,6 +28,14 @@ impl PreludeBatch {
 }
 
 impl Work for PreludeBatch {
+    fn with_room_for(size: Size) -> Self {
+        Self { preludes: Vec::with_capacity(size.jobs), bytes: 0 }
+    }
+
+    fn jobs(&self) -> usize {
+        self.preludes.len()
+    }
+
     fn tickets(&self) -> impl Iterator<Item = Ticket> {
         self.preludes.iter().map(|(ticket, _)| *ticket)
     }

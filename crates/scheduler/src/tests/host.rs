@@ -45,6 +45,7 @@ pub struct Host {
     pub event_time: Duration,
     pub inbox: VecDeque<ToWorker>,
     pub dispatches: usize,
+    pub runs: usize,
     pub last_dispatch: Moment,
     pub lookups: usize,
     pub pings: usize,
@@ -80,6 +81,7 @@ impl Host {
             events: VecDeque::new(),
             inbox: VecDeque::new(),
             dispatches: 0,
+            runs: 0,
             last_dispatch: Moment(0),
             lookups: 0,
             pings: 0,
@@ -147,6 +149,7 @@ impl Host {
         let steps: Vec<Request> = match &message {
             ToWorker::Dispatch(dispatch) => {
                 let runs = dispatch.runs.decode().unwrap();
+                self.runs += runs.len();
                 runs.into_iter().flat_map(|run| run.steps).map(|step| step.request).collect()
             }
             ToWorker::Preludes(preludes) => {

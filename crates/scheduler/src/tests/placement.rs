@@ -33,6 +33,17 @@ fn a_busy_keeper_keeps_to_one_crew_and_in_time_tries_every_worker() {
 }
 
 #[test]
+fn lookups_that_fill_every_worker_leave_the_runs_with_one_crew() {
+    let mut rig = Rig::new(3, 15);
+    let handlers = ["ask_first"; 80];
+    rig.load(&handlers, ms(50));
+    rig.hosts.iter_mut().for_each(|host| host.runs = 0);
+    rig.load(&handlers, ms(80));
+    assert_eq!(rig.hosts.iter().filter(|host| host.runs > 0).count(), 3);
+    rig.assert_all_committed();
+}
+
+#[test]
 fn a_paused_worker_of_a_busy_keeper_is_replaced_in_milliseconds() {
     let mut rig = Rig::new(3, 15);
     workers_used(&mut rig, 30, ms(50));

@@ -225,6 +225,10 @@ impl Claims {
         self.watches.len()
     }
 
+    pub fn has_inline_ready(&self) -> bool {
+        self.queues.values().any(|it| it.ready.has_inline() || it.archived.has_inline())
+    }
+
     pub fn note_reported(&mut self, token: Token) {
         self.forgettable.entry(token.worker).or_default().push(token);
     }

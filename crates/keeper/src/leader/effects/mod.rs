@@ -33,7 +33,7 @@ pub use self::claims::Backlog;
 use self::claims::{Action, Claims, Workers};
 use self::coordinator::Coordinator;
 use self::lookups::LookupSchedule;
-use self::timing::{AVOID_SENDER, IN_FLIGHT_LAPSES};
+use self::timing::{AVOID_SENDER, GATHER_FOR, GATHER_FROM_RATE, IN_FLIGHT_LAPSES};
 use super::context::Context;
 use super::proposal::Proposal;
 use crate::asker::Asker;
@@ -123,6 +123,8 @@ pub struct Effects {
     counts_moved_until: Option<Moment>,
     /// The keeper that passed on the latest grant, and so has a link to the coordinator.
     via: Option<NodeId>,
+    /// Only an inline effect, which holds its entity, is claimed before this.
+    gathers_until: Moment,
 }
 
 impl Effects {
@@ -144,6 +146,7 @@ impl Effects {
             loading: Some(Bytes::new()),
             counts_moved_until: has_released.then_some(Moment::NEVER),
             via: None,
+            gathers_until: Moment::default(),
         };
         effects.claims.archive.archiving = env.config.archiving;
         effects.follow_rows(env, tables).map(|()| effects)
@@ -285,9 +288,21 @@ impl Effects {
             return env.now.moment;
         }
         let steps = env.witnessed.map_or(Moment::NEVER, |_| {
-            self.claims.next_wake(&self.view).min(self.lookups.next_wake(&self.view))
+            let due = self.claims.next_wake(&self.view).min(self.lookups.next_wake(&self.view));
+            due.max(self.rests_until())
         });
         steps.min(self.counts_moved_until.unwrap_or(Moment::NEVER))
+    }
+
+    /// Call this after each poll.
+    pub fn rest_if_busy(&mut self, now: Moment, per_second: u32) {
+        if per_second >= GATHER_FROM_RATE && now >= self.gathers_until {
+            self.gathers_until = now + GATHER_FOR;
+        }
+    }
+
+    fn rests_until(&self) -> Moment {
+        if self.claims.has_inline_ready() { Moment::default() } else { self.gathers_until }
     }
 
     pub fn poll(
@@ -297,7 +312,8 @@ impl Effects {
         proposal: &mut Proposal,
         out: &mut Out,
     ) {
-        let Some(time) = env.witnessed else { return };
+        let is_due = env.now.moment >= self.rests_until();
+        let Some(time) = env.witnessed.filter(|_| is_due) else { return };
         let (now, mut steps) = (Now { wall: time.at, ..env.now }, Vec::new());
         scheduler.advance_clock(env.now);
         for action in self.claims.poll(now, &self.view, scheduler) {

@@ -31,6 +31,10 @@ impl Ready {
         self.len() == 0
     }
 
+    pub fn has_inline(&self) -> bool {
+        !self.lines[0].is_empty()
+    }
+
     pub fn push_back(&mut self, row: &EffectRow) {
         self.arrived += 1;
         self.lines[line_of(row)].push_back((self.arrived, row.key));

@@ -17,6 +17,12 @@ pub const NO_WORKER: Duration = ms(200);
 /// The same when the workers have only been quiet, and have just been pinged.
 pub const AWAIT_PONG: Duration = ms(1);
 
+/// A busy shard claims its effects this far apart. Their code has left the processor's cache by each
+/// pass, here and on every replica, so a pass with one effect costs nearly as much as one with ten.
+pub const GATHER_FOR: Duration = ms(5);
+/// It is busy from this many finished calls and replies a second.
+pub const GATHER_FROM_RATE: u32 = 10_000;
+
 /// How often a pace is adjusted. It is longer than most services take to answer, so that the
 /// answers to one pace are in before the next is chosen.
 pub const PACE_PERIOD: Duration = ms(200);

@@ -157,7 +157,7 @@ impl Announced {
 
 /// Queues every send of a batch, or else none.
 fn guess_all(now: Moment, batch: &Batch, queues: &mut impl Guesser) -> bool {
-    let mut sends = SmallVec::<[_; 4]>::new();
+    let mut sends = SmallVec::<[_; 4]>::with_capacity(batch.length.min(64) as usize);
     for send in ArrivingSend::all_in(batch) {
         match send {
             Ok(send) if queues.may_guess(&send) => sends.push(send),

@@ -19,7 +19,7 @@ use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::Proven;
 use twinrun_proto::slots::{Cancellation, Slot, SlotMap, SlotRange, Split, SplitOrder};
 use twinrun_proto::view::{Change, Role, View};
-use twinrun_proto::{Entity, Moment, Sealed, ShardId};
+use twinrun_proto::{Entity, Moment, Seal, Sealed, ShardId};
 use twinrun_shard::Tables;
 use twinrun_shard::entry::Item;
 use twinrun_shard::split::{
@@ -124,8 +124,10 @@ impl Splitter {
         })
     }
 
-    pub fn owns(&self, entity: &Entity) -> bool {
-        self.owned.is_some_and(|owned| owned.holds(entity, self.roots))
+    /// By the seal of the bytes of an entity's name.
+    #[inline]
+    pub fn owns(&self, entity: Seal) -> bool {
+        self.owned.is_some_and(|owned| owned.contains(Slot::of_seal(entity, self.roots)))
     }
 
     /// Whether some effect or send may be in neither this shard's lists nor any other's.
