@@ -87,6 +87,7 @@ Each file is named after its symptom.
 - [Where a keeper's time goes](design/keeper-speed.md)
 - [What a leader spends on a commit](design/leader-speed.md)
 - [A leader's cache misses, and a profile that never saw a keeper](design/leader-cache-misses.md)
+- [A leader that works on batches](design/leader-batches.md)
 - [Which known losses are limits](design/limits.md)
 - [Load must not move the lead](design/load-and-leaders.md)
 - [Making sure that stored data comes back](design/lossless-state.md)

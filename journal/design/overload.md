@@ -104,3 +104,7 @@ take the others' queues for the network. Shrinking only while throughput holds w
 
 **Large states.** A call to a large state now waits in a line while its handler's runs wait for bytes, so the usual rule for lines sheds it. With states of 100 KB
 at 6,000 calls a second, the calls that got neither an outcome nor a 429 fell from 71% to none. A weight in the pool of calls was dropped, as one state of 1 MiB would fill that pool.
+
+**Stalls.** One shard took 35,000 calls a second while all workers were paused. After 250 ms, neither the old code nor the new refused a call, in two runs each. After 600 ms, the old
+refused 3,400 and 4,700, and the new none and 17,000. The limit falls after a stall, so the line grew while the started calls drained, and was refused whole.
+A line is therefore cut only if the shard's whole backlog is growing too.

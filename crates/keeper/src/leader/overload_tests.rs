@@ -5,9 +5,9 @@ use std::time::Duration;
 use twinrun_proto::client::Reply;
 use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::limits::BATCH_BYTES;
-use twinrun_proto::{Moment, ShardId};
+use twinrun_proto::{Moment, Seal, ShardId};
 
-use super::budget::{Budget, Class, STARTS_IN_A_FLUSH};
+use super::budget::{Amount, Budget, Class, STARTS_IN_A_FLUSH};
 use super::invocation::Invocation;
 use super::proposal::Proposal;
 use super::queues::Queues;
@@ -90,6 +90,18 @@ fn a_burst_that_takes_long_to_drain_is_served_although_calls_keep_coming() {
     assert_eq!(shard.offer(50 * STARTS_IN_A_FLUSH, FLUSHES_APART), 0);
     shard.offer(STARTS_IN_A_FLUSH / 2, 4 * OVERLOAD_AFTER);
     assert_eq!((shard.refused_late, shard.in_line()), (0, 0));
+}
+
+#[test]
+fn a_line_that_grows_while_a_stall_drains_is_served() {
+    let mut shard = Shard::new();
+    let account = Class::Call.of(Seal(7));
+    let stalled = (0..60).map(|_| shard.budget.issue(account, None, Amount::count(2000)));
+    for finished in Vec::from_iter(stalled) {
+        shard.offer(3 * STARTS_IN_A_FLUSH, FLUSHES_APART);
+        shard.budget.release([finished]);
+    }
+    assert_eq!(shard.refused_late, 0);
 }
 
 #[test]

@@ -30,11 +30,18 @@ pub struct WaitingCalls {
     lines: Lines<Slot>,
     /// The lines that take no calls and the callers that they belong to, and until when.
     overloaded: Map<Seal, Moment>,
-    /// The length of each line at the start of the last window, and of the present one.
-    lengths: [Map<Seal, usize>; 2],
+    /// At the start of the last window, and of the present one.
+    backlogs: [Backlog; 2],
     measure_at: Moment,
     /// The calls of the lines that have been cut, which are yet to be refused.
     cut: VecDeque<Slot>,
+}
+
+#[derive(Default)]
+struct Backlog {
+    lengths: Map<Seal, usize>,
+    /// All calls, whether they wait or have started.
+    calls: usize,
 }
 
 enum Verdict {
@@ -113,8 +120,9 @@ impl WaitingCalls {
         let mut refused: Vec<_> = cut.map(|call| (call.request.id(), Reply::Shed.into())).collect();
         if now >= self.measure_at {
             self.measure_at = now + LOAD_WINDOW;
-            self.lengths.swap(0, 1);
-            self.lengths[1] = self.lines.lengths().map(|(it, length)| (it.owner, length)).collect();
+            let lengths = self.lines.lengths().map(|(it, length)| (it.owner, length)).collect();
+            self.backlogs.swap(0, 1);
+            self.backlogs[1] = Backlog { lengths, calls: calls_in(budget) };
         }
         (budget.starts_left, budget.state_bytes_left) = (STARTS_IN_A_FLUSH, BATCH_BYTES);
         self.overloaded.retain(|_, until| now < *until);
@@ -184,8 +192,11 @@ impl WaitingCalls {
             return Ok(line);
         }
         let was_open = self.overloaded.insert(line.owner, now + OVERLOAD_AFTER).is_none();
-        let length_before = self.lengths[0].get(&line.owner).copied().unwrap_or(0);
-        if was_open && has_stood && length > length_before {
+        // After a stall, a line grows while the calls that had started drain. That is no overload.
+        let Backlog { lengths, calls } = &self.backlogs[0];
+        let is_growing =
+            length > lengths.get(&line.owner).copied().unwrap_or(0) && calls_in(budget) > *calls;
+        if was_open && has_stood && is_growing {
             self.cut.extend(self.lines.remove(line));
         }
         if matches!(refusal, Reply::Full) {
@@ -194,6 +205,11 @@ impl WaitingCalls {
         }
         Err(refusal.into())
     }
+}
+
+fn calls_in(budget: &Budget) -> usize {
+    (budget.in_use(Class::WaitingCall) + budget.in_use(Class::Call) + budget.aside(Class::Call))
+        .count
 }
 
 #[inline]

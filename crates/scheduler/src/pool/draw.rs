@@ -269,8 +269,14 @@ impl Pool {
         // Waking hundreds would cost more than the work does, so a few do while nothing fails. After
         // a failure no issuer is preferred, and those few may all share its cause.
         let awake = if issuer.is_some() { LEAST_REACH } else { self.workers.len() };
-        let next = self.likeliest(awake, |it| (!fits(it), is_unwanted(it), is_second_choice(it)));
-        next.into_iter().for_each(|node| self.keep_eligible(node));
+        // A busy thread hears from its crew in every pass, and needs no others until that is unfit.
+        let is_first_choice = |it: &Worker| reluctance(it) == (false, false, false);
+        let sender = best.first().and_then(|it| self.get(it.node));
+        if !(issuer.is_some() && self.is_busy() && sender.is_some_and(is_first_choice)) {
+            let next =
+                self.likeliest(awake, |it| (!fits(it), is_unwanted(it), is_second_choice(it)));
+            next.into_iter().for_each(|node| self.keep_eligible(node));
+        }
         process.map(|process| (self.mark_drawn(best)[0].node, process))
     }
 

@@ -90,7 +90,7 @@ impl Pool {
         if self.is_busy() { Order::BesidePacked } else { Order::Scattered }
     }
 
-    fn is_busy(&self) -> bool {
+    pub(super) fn is_busy(&self) -> bool {
         self.bookings.is_busy(self.clock.monotonic())
     }
 
@@ -109,8 +109,11 @@ impl Pool {
                 Order::Packed => (1, rank),
                 Order::Lookups if place < circle => (0, (rank + circle - crew % circle) % circle),
                 Order::Lookups => (0, place),
-                Order::BesidePacked if place < circle => (rank / crew, (rank + self.turn) % crew),
-                Order::BesidePacked => (place, 0),
+                Order::BesidePacked if kept.contains(&rank) => (0, (rank + self.turn) % crew),
+                Order::BesidePacked if place < circle => {
+                    (1 + rank / crew, (rank + self.turn) % crew)
+                }
+                Order::BesidePacked => (1 + place, 0),
                 Order::Spread if worker.place < self.ring.share => (booked.0, 0),
                 Order::Spread => (booked.max(now + SPILL_AFTER).0, booked.0),
                 Order::Scattered => {

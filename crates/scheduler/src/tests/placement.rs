@@ -34,8 +34,8 @@ fn a_busy_keeper_keeps_to_one_crew_and_in_time_tries_every_worker() {
 
 #[test]
 fn lookups_that_fill_every_worker_leave_the_runs_with_one_crew() {
-    let mut rig = Rig::new(3, 15);
-    let handlers = ["ask_first"; 80];
+    let mut rig = Rig::new(3, 9);
+    let handlers = ["ask_first"; 50];
     rig.load(&handlers, ms(50));
     rig.hosts.iter_mut().for_each(|host| host.runs = 0);
     rig.load(&handlers, ms(80));
