@@ -108,3 +108,8 @@ at 6,000 calls a second, the calls that got neither an outcome nor a 429 fell fr
 **Stalls.** One shard took 35,000 calls a second while all workers were paused. After 250 ms, neither the old code nor the new refused a call, in two runs each. After 600 ms, the old
 refused 3,400 and 4,700, and the new none and 17,000. The limit falls after a stall, so the line grew while the started calls drained, and was refused whole.
 A line is therefore cut only if the shard's whole backlog is growing too.
+Two runs after that change refused none and 57,500. In the second of those the median call took 848 ms, and we did not find whether the crowded host was the cause.
+
+**Costly handlers were never shed.** With 500 µs a copy on 6 cores and 10,000 calls a second, calls waited over 500 ms at the workers, were set aside for their age, and so made room for more.
+The old code committed 751 a second, refused 10 calls, and left 54,900 with no outcome. Now no call is set aside for its age while the workers are full. One run committed 3,284 a second, and every
+other call got 429. Its p99 of answered calls was still 4.6 s, as the floor of 256 calls for each shard is a second of such work, and the first 1,024 are more.

@@ -63,6 +63,10 @@ impl Queues {
         if !self.lines.is_empty() {
             self.set_runs_aside(now, scheduler, budget);
         }
+        // Calls then wait for the cluster. Each that was set aside would let one more join that queue.
+        if scheduler.are_workers_full() {
+            return Vec::new();
+        }
         let excess = self.set_calls_aside(now, budget);
         self.leave_queues(&excess);
         excess.into_iter().map(|slot| self.open[slot].request.id()).collect()
