@@ -23,7 +23,8 @@ The design founded and restored three seats, and then grew. Founding already nee
 - **A crowded disk stopped the change for good.** The first version gave no replica to a disk that was over 80% full, as for a move that only evens out load. With five keepers there is no other choice, so the command waited and gave no reason. An operator has asked for this, as for a drain, so such a disk is now only the last choice.
 - **Going back to three must not need five.** A shard at first changed its size only while all its replicas voted. An operator who has lost two machines for good is the one who most wants three, as three survivors of five cannot all restart at once.
 - **A keeper that had just died was chosen to stay.** A census counts for 2.5 s, so a test on real processes that killed a keeper and at once went back to three hung in 2 of about 20 runs, until that keeper was given up after 120 s.
-  No choice can rule out a death just after it. So a shard that shrinks now keeps a leaver in place of a keeper that has failed.
+  A shard that split meanwhile passed the dead keeper on to its child. The balancer now lets every census from before the order expire first.
+  No choice can rule out a death just after it, so a shard that shrinks also keeps a leaver in place of a keeper that has failed.
 - **The simulator's empty disks have the founding view.** Four of them can include all three first holders of a shard, which then found it again. A real keeper with an empty disk has no view, so at five the lost disks are given the newest one.
 
 ## How many faults a shard can bear

@@ -44,6 +44,8 @@ pub struct Balancer {
     slots: Option<SlotMap>,
     /// For how many turns on end some leader has been worth moving.
     uneven_turns: u32,
+    /// How many replicas each shard is to have, and since when it has known that.
+    size: (usize, Moment),
 }
 
 impl Balancer {
@@ -60,6 +62,7 @@ impl Balancer {
             history,
             slots,
             uneven_turns,
+            size: (0, now),
         }
     }
 
@@ -90,6 +93,9 @@ impl Balancer {
     pub fn plan(&mut self, now: Moment, view: &View, dead_after: Duration) -> Vec<Change> {
         self.planned_at = now;
         self.censuses.retain(|node, _| view.nodes.contains_key(node));
+        if self.size.0 != view.replica_count() {
+            self.size = (view.replica_count(), now);
+        }
         self.divide_loads(&view.slots);
         self.record_loads(now);
         let silence = |node: &NodeId| now - self.censuses.get(node).map_or(self.since, |it| it.1);
@@ -115,7 +121,9 @@ impl Balancer {
             dead: holders.filter(is_dead).collect(),
         };
         let weights = self.weights(view, REPLICA_HISTORY);
-        let mut changes = sizes::plan(&mut survey, &weights);
+        // A keeper that died just before the order must not be chosen to stay, on its last census.
+        let is_informed = now - self.size.1 >= FRESH;
+        let mut changes = if is_informed { sizes::plan(&mut survey, &weights) } else { Vec::new() };
         changes.extend(replicas::plan(&mut survey, &weights));
         let handovers = leaders::plan(&survey, &self.weights(view, LEADER_HISTORY));
         self.uneven_turns = if handovers.is_empty() { 0 } else { self.uneven_turns + 1 };
@@ -416,6 +424,23 @@ mod tests {
         rig.view.draining.insert(rig.dead[0]);
         rig.run(20, 0);
         assert!(rig.view.placement.values().all(|it| !it.is_held_by(rig.dead[0])));
+    }
+
+    #[test]
+    fn no_shard_shrinks_onto_a_keeper_that_died_just_before_the_order() {
+        let mut rig = Rig::new(5, 5, 5);
+        rig.run(1, 0);
+        let directory = rig.view.placement[&ShardId::DIRECTORY].replicas;
+        let mut keepers = Vec::from_iter(0..5);
+        keepers.sort_by_key(|it| !directory.contains(&keeper(*it).id()));
+        rig.resize(&keepers);
+        rig.run(30, 0);
+        rig.dead = keepers[3..].iter().map(|it| keeper(*it).id()).collect();
+        rig.resize(&keepers[..3]);
+        rig.run(10, 0);
+        assert_eq!(rig.deals(), [vec![3]].into());
+        let mut staying = rig.view.placement.values().flat_map(|it| it.replicas);
+        assert!(staying.all(|it| !rig.dead.contains(&it)));
     }
 
     #[test]

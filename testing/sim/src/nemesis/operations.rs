@@ -54,8 +54,8 @@ impl Nemesis<'_> {
         self.cluster.order_size(if size == 5 { 3 } else { 5 });
         let steps = || marks::count_of("a seat is added") + marks::count_of("a seat is removed");
         let awaited = steps() + self.pick(&[1, 2, 3, 4]);
-        self.cluster.load(10, Duration::ZERO, 3 * SECOND);
-        self.pass_until(3 * SECOND, |_| steps() >= awaited);
+        self.cluster.load(20, Duration::ZERO, 6 * SECOND);
+        self.pass_until(6 * SECOND, |_| steps() >= awaited);
         let lag = self.pick(&[0, 1, 3]) * (self.cluster.plan.latency + self.cluster.plan.sync);
         self.pass(lag);
         let trouble = self.pick(&self.cluster.plan.troubles.clone());

@@ -239,7 +239,6 @@ fn a_change_to_five_is_called_off_if_there_is_no_fifth_keeper_left() -> Result<(
     })
 }
 
-/// A keeper that has just died may also be chosen to stay, as its last census is still fresh.
 #[test]
 fn a_change_to_three_ends_soon_although_a_keeper_that_was_to_stay_dies() -> Result<(), Failure> {
     script(|cluster, _| {
