@@ -33,7 +33,10 @@ The later build also has the hooks for shared data and cold states, which came m
 | A leader keeps its entry's content, and does not unpack it. The overlay adds a change in one step | 0 to 11% of a leader's, and 730 instructions |
 | Prefetch the control byte and the slot of a hash table together | 3%, and 4 to 7% on a shard with 2 million accounts |
 
-The last one works out addresses from `hashbrown`'s layout, as the library has no call for it. A wrong address only wastes a prefetch, and a test notices another layout.
+An independent reviewer (a model) saw that a leader which does not unpack its entry no longer notices a bit that flips in the packing. Both followers would then get a sealed entry that they cannot read.
+So the leader again unpacks it once, now before it leaves, and **that part of the gain is given back.** The figures on this page are from before that.
+
+The last change works out addresses from `hashbrown`'s layout, as the library has no call for it. A wrong address only wastes a prefetch, and a test notices another layout.
 Dated IDs are now prefetched before they are stored, as undated ones were. That was not timed.
 
 ## Why no format changed

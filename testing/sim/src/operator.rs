@@ -51,10 +51,12 @@ impl Cluster {
 
     pub fn parked_sends(&mut self) -> Option<Vec<ParkedSend>> {
         let ask = |after| List::ParkedSends.page(after, PAGE);
-        self.list(PATIENT, ask, |answer| match answer {
+        let lines = self.list(PATIENT, ask, |answer| match answer {
             AdminAnswer::ParkedSends(page) => Some(page),
             _ => None,
-        })
+        })?;
+        self.record.purses.note_lines(&lines);
+        Some(lines)
     }
 
     pub fn timers(&mut self) -> Option<Vec<TimerInfo>> {

@@ -20,7 +20,7 @@ const SHORTEST: usize = 512;
 /// more than this stays as it is.
 const GREATEST_RATIO: usize = 8;
 
-/// An entry's content as its leader had it before packing it, which spares that leader the unpacking.
+/// An entry's content as its leader has seen it unpack, so that it need not unpack it again.
 /// The other replicas unpack what was logged, so no proof rests on this copy alone.
 pub struct Unpacked {
     /// Of the whole payload, so that it never stands in for one that has been damaged since.
@@ -29,8 +29,24 @@ pub struct Unpacked {
 }
 
 impl Unpacked {
-    pub(super) fn new(payload: &[u8], content: Vec<u8>) -> Self {
-        Self { payload: Seal::of_bytes(payload), content }
+    /// `data` has the payload from `start` on, and this content in packed form from `packed` on.
+    ///
+    /// The entry may leave before its leader applies it. If a bit had flipped in the packing, the log would seal
+    /// that, and no replica could ever get past the entry. So such content goes as it is.
+    pub(super) fn checked(
+        data: &mut Vec<u8>,
+        start: usize,
+        packed: usize,
+        content: Vec<u8>,
+    ) -> Self {
+        let mut payload = Seal::of_bytes(&data[start..]);
+        if !with_arena(|arena| unpack(&data[packed..], arena) == Ok(&content)) {
+            data.truncate(packed);
+            data.push(PLAIN);
+            data.extend_from_slice(&content);
+            payload = Seal::of_bytes(&data[start..]);
+        }
+        Self { payload, content }
     }
 
     pub(crate) fn content_of(&self, payload: &[u8]) -> Option<&[u8]> {
@@ -107,6 +123,21 @@ mod tests {
             let content: Vec<_> = (0..length).map(|at| (draw(at / run) % letters) as u8).collect();
             let data = [&[LZ4], &lz4_flex::block::compress_prepend_size(&content)[..]].concat();
             assert_eq!(unpack(&data, &Bump::new()).unwrap(), content);
+        }
+    }
+
+    #[test]
+    fn content_whose_packing_has_a_flipped_bit_is_logged_as_it_is() {
+        let content = Vec::from_iter((0..200_u64).flat_map(|n| Seal::of(&(n / 2)).0.to_le_bytes()));
+        let mut sound = Vec::new();
+        pack(&content, &mut sound);
+        assert_eq!(sound[0], LZ4);
+        for bit in 0..8 * sound.len() {
+            let mut data = sound.clone();
+            data[bit / 8] ^= 1 << (bit % 8);
+            let own = Unpacked::checked(&mut data, 0, 0, content.clone());
+            assert_eq!(unpack(&data, &Bump::new()), Ok(&content[..]), "bit {bit}");
+            assert_eq!(own.content_of(&data), Some(&content[..]));
         }
     }
 

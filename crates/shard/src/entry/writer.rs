@@ -116,9 +116,9 @@ impl EntryWriter {
     pub fn encode_into(self, data: &mut Vec<u8>) -> Unpacked {
         let start = data.len();
         codec::encode_into(&self.version, data);
-        let content = self.into_content();
+        let (packed, content) = (data.len(), self.into_content());
         packing::pack(&content, data);
-        Unpacked::new(&data[start..], content)
+        Unpacked::checked(data, start, packed, content)
     }
 
     /// Decodes what has been pushed.

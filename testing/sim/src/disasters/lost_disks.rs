@@ -37,7 +37,8 @@ impl Cluster {
         }
         self.stir();
         // If the shard has moved meanwhile, these disks are not its own, and it would lose nothing.
-        if self.newest_view().placement[&shard] != view.placement[&shard] {
+        let placement = self.newest_view().placement[&shard].clone();
+        if replicas.iter().any(|it| !placement.replicas.contains(it)) {
             self.world.network.tampering = None;
             return self.lose_disks();
         }

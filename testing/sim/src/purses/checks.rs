@@ -65,6 +65,9 @@ fn check_orders(record: &Purses, closing: &Closing) -> Result<(), Failure> {
                 told == lines
             }
             Some((_, End::Cancelled)) if !order.is_cancelled => false,
+            Some((_, End::Failed { message })) if message == super::EXPIRED && !order.is_listed => {
+                false
+            }
             Some((_, End::Failed { message })) if message.contains("call") => false,
             _ => lines.is_empty() && returns == 0,
         };

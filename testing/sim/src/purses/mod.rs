@@ -24,7 +24,9 @@ use twinrun_client::calls::Patience;
 use twinrun_client::{Answer, Error, Invocation, Question};
 use twinrun_handler::State;
 use twinrun_keeper::image::{Content, Head};
+use twinrun_proto::admin::ParkedSend;
 use twinrun_proto::atomic::EntityState;
+use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::Row;
 use twinrun_proto::proof::End;
 use twinrun_proto::{Entity, Moment, Name};
@@ -63,6 +65,8 @@ impl PurseTask {
     ];
 }
 
+/// Stands for the end of an order whose key expired at a loss of no commits.
+const EXPIRED: &str = "expired";
 /// Starts the keys of the two purses that take most postings.
 const JAR: &str = "jar";
 
@@ -87,6 +91,8 @@ struct Order {
     /// A client was told that it may have run in lost commits, and never runs again.
     is_lost: bool,
     was_open_at_loss: bool,
+    /// An operator has seen a line that lists it as a lost call.
+    is_listed: bool,
 }
 
 #[derive(Debug)]
@@ -115,6 +121,7 @@ impl Order {
             end: None,
             is_lost: false,
             was_open_at_loss: false,
+            is_listed: false,
         }
     }
 
@@ -154,7 +161,7 @@ impl Purses {
             }
             // The cluster cannot know that it has lost nothing. The books must lack the order.
             Err(Error::KeyExpired) if order.was_open_at_loss => {
-                let expired = End::Failed { message: "expired".into() };
+                let expired = End::Failed { message: EXPIRED.into() };
                 let (_, first) = order.end.get_or_insert((now, expired.clone()));
                 let detail = || format!("one ID expired after it had ended as {first:?}");
                 ensure(*first == expired, "Repeats", detail)
@@ -168,6 +175,17 @@ impl Purses {
     pub fn note_loss(&mut self) {
         let open = self.orders.iter_mut().filter(|it| it.is_open());
         open.for_each(|order| order.was_open_at_loss = true);
+    }
+
+    pub fn note_lines(&mut self, lines: &[ParkedSend]) {
+        let lost = lines.iter().flat_map(|it| &it.send).filter(|it| it.handler == "(lost call)");
+        for cause in lost.filter_map(|it| it.cause.as_deref()) {
+            let order = Cause::parse(cause, "").idempotency_key.parse::<usize>().ok();
+            order
+                .and_then(|it| self.orders.get_mut(it))
+                .into_iter()
+                .for_each(|it| it.is_listed = true);
+        }
     }
 
     pub fn is_unended_and_cancelled(&self, order: usize) -> bool {
@@ -334,6 +352,7 @@ impl Cluster {
             return Ok(());
         }
         self.conclude_orders()?;
+        self.discard_lost_delegations()?;
         for earlier in 0..self.record.purses.generation {
             self.discard_torn_parts();
             let question = self.read_all(earlier, false, PATIENT).question;
