@@ -45,7 +45,7 @@ These are the p99s of all but the savers' policy together, in alternating runs o
 | Before | 35*, 44, 23 | 51, 30, 51 | over, over, over |
 | After | 21, 23, 21 | 23, 29, 33 | 32, 158, 212 |
 
-That is about one step. A carrier costs a core, half of which it spends polling, so the cluster uses 2 to 3 more.
+That is about one step, and it includes the two gains that only a local cluster has. No run had the product's changes with the old dealing of cores. A carrier costs a core, half of which it spends polling, so the cluster uses 2 to 3 more.
 
 ## The carrier
 
