@@ -83,6 +83,31 @@ fn an_undated_key_that_has_paid_in_lost_commits_neither_pays_again_nor_is_denied
     assert_eq!(cluster.payouts().len(), 4);
 }
 
+/// Nothing tells the entries that a cut-off leader logged alone from those that were confirmed.
+#[test]
+#[should_panic(expected = "a paid key is said to be cancelled")]
+fn known_issue_a_recovery_from_a_cut_off_leader_does_not_call_a_paid_key_cancelled() {
+    let mut cluster = funded(|plan| plan.keepers = 3);
+    assert!(matches!(recall(&mut cluster, "rent"), Ok(Answer::Unused)));
+    let (old, mut others) = (leader(&cluster), cluster.keepers());
+    others.retain(|it| *it != old);
+    cluster.block(&[old], &others);
+    let cancel =
+        Question::Cancel { entity: Cluster::account("ann"), key: "rent".into(), reach: None };
+    assert!(cluster.ask(Patience::insisting(SECOND / 50), [cancel])[0].is_err());
+    cluster.cut_power(old);
+    cluster.heal();
+    assert!(matches!(pay(&mut cluster, "rent"), Noted::Committed { .. }));
+
+    others.iter().for_each(|keeper| cluster.swap_disk(*keeper, Image::default()));
+    cluster.keepers().into_iter().for_each(|keeper| cluster.restart(keeper));
+    cluster.run_for(2 * SECOND);
+    cluster.recover_all().unwrap();
+    cluster.hold_and_search().unwrap();
+    let is_denied = matches!(recall(&mut cluster, "rent"), Ok(Answer::Concluded(_)));
+    assert!(!is_denied, "a paid key is said to be cancelled");
+}
+
 #[test]
 fn an_acceptance_of_undated_keys_ends_no_later_doubt() {
     let mut cluster = funded(|plan| plan.keepers = 3);
