@@ -24,11 +24,15 @@ impl Lane {
         if self.has_no_entities() {
             let env = &self.env;
             env.config.last_erasure.note(env.view.retention.erasable_at(env.now.wall));
-            if std::mem::take(&mut self.erasures.may_have_left_entries) {
-                self.local.disk.purge_log();
-            }
         }
         let through = self.env.config.last_erasure.through();
+        // The shards that stay may have purged the log while the leaver's entries were still live.
+        if through != Timestamp::default()
+            && std::mem::take(&mut self.erasures.may_have_left_entries)
+        {
+            tracing::debug!("the log is purged of replicas that have left");
+            self.local.disk.purge_log();
+        }
         if std::mem::replace(&mut self.erasures.through, through) != through {
             self.scheduler.reports().erase_through(through);
             self.out.meter.erase_through(through);

@@ -74,6 +74,26 @@ fn a_replica_says_that_an_erasure_is_late_until_its_files_are_purged() {
     assert!(!is_late_after(&mut cluster, 30));
 }
 
+/// The shards that stay may have ended their purges, which only moved the leaver's entries to new files.
+#[test]
+fn a_keeper_purges_its_log_when_one_of_its_shards_leaves_after_an_erasure() {
+    let mut plan = Plan::calm(0);
+    (plan.keepers, plan.shape.shards) = (4, 8);
+    let mut cluster = stage_on(plan, one_schema, &[6]);
+    let soon = RetentionEdit { erase_within_s: Some(4), ..Default::default() };
+    cluster.enact(Change::EditRetention(soon));
+    cluster.play("ann", &[Step::Grow(1)]).unwrap();
+    delete_ann(&mut cluster);
+    cluster.run_for(30 * SECOND);
+    let purges = |it: &Cluster| {
+        it.tally().marks.get("the log is purged of replicas that have left").copied()
+    };
+    let (keeper, before) = (cluster.keepers()[1], purges(&cluster));
+    cluster.evacuate(keeper, true);
+    assert!(cluster.run_until(60 * SECOND, |it| purges(it) > before));
+    assert!((0..8).any(|shard| cluster.image(keeper).has_store(ShardId(shard))));
+}
+
 /// Its log goes first, so the store is all that the keeper has of the shard.
 #[test]
 fn a_keeper_that_crashes_as_a_shard_leaves_it_deletes_the_store_later() {
