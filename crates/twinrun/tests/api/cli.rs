@@ -4,7 +4,7 @@ use std::process::{Command, ExitStatus};
 
 use serde_json::{Value, json};
 
-use crate::rig::{PROGRAM, Rig, eventually};
+use crate::rig::{PROGRAM, Rig, eventually, without_lookups};
 
 /// Gives the exit status, with standard output and then standard error.
 pub fn command(rig: &Rig, line: &str) -> (ExitStatus, String) {
@@ -84,8 +84,9 @@ fn a_file_settles_its_effects_once_after_a_dry_run_that_changes_nothing() {
         let body = json!({"amount": amount, "destination": "iban"});
         rig.invoke("account/alice/payout", &amount.to_string(), body).ok();
     }
-    let effects = rig.await_list("/v1/effects?state=unknown", "effects", 2);
-    assert_eq!(json(&rig, 0, "effects")["effects"], json!(effects));
+    let steady = |effects: Vec<Value>| Vec::from_iter(effects.into_iter().map(without_lookups));
+    let effects = steady(rig.await_list("/v1/effects?state=unknown", "effects", 2));
+    assert_eq!(steady(json(&rig, 0, "effects")["effects"].as_array().unwrap().clone()), effects);
     let key = |effect: &Value| effect["key"].as_str().unwrap().to_owned();
     let write = |paid: &str| {
         let rows =
@@ -101,7 +102,7 @@ fn a_file_settles_its_effects_once_after_a_dry_run_that_changes_nothing() {
     };
     write("1").unwrap();
     assert_eq!(results(0, "--dry-run"), json!(["would_settle", "would_settle"]));
-    assert_eq!(rig.await_list("/v1/effects?state=unknown", "effects", 2), effects);
+    assert_eq!(steady(rig.await_list("/v1/effects?state=unknown", "effects", 2)), effects);
     assert_eq!(results(0, "--note statement"), json!(["settled", "settled"]));
     assert_eq!(results(0, "--by again"), json!(["already_settled", "already_settled"]));
     write("2").unwrap();

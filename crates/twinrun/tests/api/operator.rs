@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde_json::json;
 
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, eventually, without_lookups};
 
 #[test]
 fn an_unknown_payout_stays_debited_until_it_is_settled_once() {
@@ -23,7 +23,8 @@ fn an_unknown_payout_stays_debited_until_it_is_settled_once() {
     settle(json!({"performed": false, "dry_run": true})).ok();
     let payout = json!({"account": "alice", "amount": 30, "destination": "iban", "reference": "p"});
     effect["request"] = format!("POST /payouts {payout}").into();
-    assert_eq!((rig.get(&path).ok(), rig.balance("alice")), (effect, 70));
+    assert_eq!(without_lookups(rig.get(&path).ok()), without_lookups(effect));
+    assert_eq!(rig.balance("alice"), 70);
 
     settle(json!({"performed": false, "note": "not on the statement", "by": "ops"})).ok();
     rig.await_balance("alice", 100);

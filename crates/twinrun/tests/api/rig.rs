@@ -274,3 +274,10 @@ pub fn eventually<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
         std::thread::sleep(Duration::from_millis(20));
     }
 }
+
+/// An unknown effect is looked up by itself after a second, and its detail then gains the answer.
+pub fn without_lookups(mut effect: Value) -> Value {
+    let detail = effect["detail"].as_str().expect("an effect has a detail");
+    effect["detail"] = detail.split("; lookup ").next().into();
+    effect
+}
