@@ -147,7 +147,7 @@ impl Backup {
             history: history.map(|it| it.to_string()),
             taken: rfc3339(*taken),
             shards: slots.count(),
-            entities: total(|survey| survey.held().entities),
+            entities: self.cut.entities(),
             ids: total(|survey| survey.held().ids),
             sends_in_flight: self.cut.sends_in_flight(),
             timers: self.cut.stored_timers(),
@@ -155,7 +155,6 @@ impl Backup {
             bytes: total(|survey| survey.bytes),
             spans_only_in_archive: self.archived_spans,
         };
-        summary.entities += self.cut.decided().filter(|part| part.creates_entity()).count() as u64;
         for issued in self.issued_by_parts() {
             match issued {
                 Content::Timer(it) => summary.timers += u64::from(self.cut.has_timer(&it)),

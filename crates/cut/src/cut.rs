@@ -126,6 +126,12 @@ impl Cut {
         parts::newest_states(self.decided())
     }
 
+    /// How many entities have a state once the decided parts are stored.
+    pub fn entities(&self) -> u64 {
+        let stored: u64 = self.surveys.iter().map(|it| it.held().entities).sum();
+        stored.saturating_add_signed(self.decided().map(Decided::added_entities).sum())
+    }
+
     /// Whether a timer that has yet to fire is in the cut. It is not if it is cancelled.
     pub fn has_timer(&self, timer: &Timer) -> bool {
         timer.name().is_none_or(|name| !self.cancelled.contains(&name))

@@ -39,8 +39,10 @@ impl Decided {
         Ok(Some(Self { subject: subject.clone(), commit, cause: send.cause.clone() }))
     }
 
-    pub fn creates_entity(&self) -> bool {
-        self.commit.record.version == 1
+    /// What it adds to the number of entities. A delegated deletion's part leaves a tombstone, and no
+    /// part follows one, as a deleted entity turns away clients and calls.
+    pub(crate) fn added_entities(&self) -> i64 {
+        i64::from(!self.commit.record.is_tombstone()) - i64::from(self.version() > 1)
     }
 
     /// The timers that it cancels.

@@ -32,6 +32,7 @@ mod disasters;
 mod disk;
 mod errands;
 mod excuses;
+mod exports;
 mod features;
 pub mod fuzz;
 mod garble;

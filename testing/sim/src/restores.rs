@@ -14,11 +14,13 @@ use twinrun_keeper::image::Content;
 use twinrun_net::config::{Config, Founder};
 use twinrun_proto::TimelineId;
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, BackupAsk};
+use twinrun_proto::request::Record;
 use twinrun_proto::timeline::RestoreKind;
 use twinrun_proto::view::View;
 
 use crate::archive::CLUSTER_NAME;
 use crate::cluster::keeper_node;
+use crate::exports::check_counts;
 use crate::hosts::{Client, Purpose};
 use crate::{Cluster, Failure, Image};
 
@@ -111,8 +113,11 @@ impl Cluster {
         manifest.write(folder.path()).expect("the folder takes a manifest");
         let backup = Backup::open(folder.path()).expect("a backup that was made can be opened");
         let shards = backup.shards().map(|it| backup.head_and_rows(it).expect("it is verified"));
-        if let Err(Failure { check, detail }) = self.check_purses_in(&cut, &Vec::from_iter(shards))
-        {
+        if cut.newest_states().values().any(Record::is_tombstone) {
+            info!("a cut has a deletion on its way");
+        }
+        let checked = self.check_purses_in(&cut, &Vec::from_iter(shards));
+        if let Err(Failure { check, detail }) = checked.and_then(|()| check_counts(&backup)) {
             self.record.fail(&check, detail);
         }
         Some(backup)

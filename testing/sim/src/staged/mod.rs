@@ -5,6 +5,7 @@
 mod builds;
 mod calls;
 mod deletions;
+mod exports;
 mod known_issues;
 mod lookups;
 pub mod puppets;
