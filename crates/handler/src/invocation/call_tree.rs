@@ -4,6 +4,7 @@ use bytes::Bytes;
 use twinrun_proto::atomic::{EntityState, Joint, Loans, Part, Wanted};
 use twinrun_proto::outcome::{Ending, Outcome, Refusal};
 use twinrun_proto::request::{Record, RecordRef, Request, Subject};
+use twinrun_proto::shared::SharedTable;
 use twinrun_proto::tape::Tape;
 use twinrun_proto::view::is_handler_of;
 use twinrun_proto::{Entity, InvocationId, Name, Seal, codec};
@@ -95,6 +96,7 @@ impl CallTree {
         (subject, tape): (&Subject, &Tape),
         ended: Ended,
         (commit, calls): (&[u8], Seal),
+        shared: &SharedTable,
     ) -> Ending {
         let has_called = self.calls > 0;
         let rejection = match ended.err().map(|ending| *ending) {
@@ -126,7 +128,15 @@ impl CallTree {
             None => own.record().map(RecordRef::to_record),
         };
         let (read, parts) = (std::mem::take(&mut self.read), std::mem::take(&mut self.parts));
-        Ending::Joint(Box::new(Joint { written, read, parts, own }))
+        let mut joint = Joint { written, read, parts, own };
+        // Each write has been checked by itself.
+        if !shared.types().is_empty()
+            && let Some(passed) = shared.limit_passed_by(shared.growth_by_call(&joint))
+        {
+            (joint.written, joint.parts) = (None, Vec::new());
+            joint.own.outcome = codec::encode(&Outcome { ending: fail(passed), calls });
+        }
+        Ending::Joint(Box::new(joint))
     }
 
     fn last_written(&self, entity: &Entity) -> Option<Record> {

@@ -122,7 +122,8 @@ impl Invocation {
             }
             ended => ended,
         };
-        Box::new(tree.conclude((&request.subject, tape), ended, (commit, self.calls.digest())))
+        let (calls, shared) = (self.calls.digest(), self.host.shared.table());
+        Box::new(tree.conclude((&request.subject, tape), ended, (commit, calls), &shared))
     }
 
     fn call_tree(&self) -> &SharedTree {

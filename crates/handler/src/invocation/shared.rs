@@ -1,7 +1,7 @@
 //! What an invocation reads of shared data, and the limits on what it writes there.
 
 use std::any::Any;
-use std::cell::RefCell;
+use std::cell::{Ref, RefCell};
 use std::rc::Rc;
 
 use foldhash::HashMap;
@@ -9,7 +9,7 @@ use twinrun_proto::fault::FaultKind;
 use twinrun_proto::limits::{SHARED_BYTES, SHARED_STATE_BYTES};
 use twinrun_proto::outcome::Ending;
 use twinrun_proto::request::Record;
-use twinrun_proto::shared::{self, Reads, SharedState, SharedTable};
+use twinrun_proto::shared::{self, Reads, SharedTable};
 use twinrun_proto::tape::Event;
 use twinrun_proto::{Entity, Seal};
 
@@ -61,6 +61,10 @@ impl SharedData {
         }
     }
 
+    pub(super) fn table(&self) -> Ref<'_, SharedTable> {
+        self.table.borrow()
+    }
+
     pub fn take_replayed(&self) -> Option<Event> {
         let reads = self.replayed.take();
         (!reads.is_empty()).then(|| shared::to_event(&reads))
@@ -109,16 +113,26 @@ impl Invocation {
         state
     }
 
-    /// Call this before an entity of a shared type commits this state.
+    /// Whether the entity's writes are copied. That is for the cluster to say, and not for this build.
+    #[inline]
+    pub fn writes_shared(&self) -> bool {
+        let table = self.host.shared.table.borrow();
+        !table.types().is_empty() && table.copies(self.entity().as_str())
+    }
+
+    /// Ends the invocation until its type is shared, or is found to be too large for that.
+    pub fn await_sharing(&self) {
+        self.is_copied(&self.host.shared.table.borrow(), self.entity().kind());
+    }
+
+    /// Call this before an entity that [`Self::writes_shared`] commits this state.
+    #[cold]
     pub fn check_shared_write(&self, state: &[u8]) {
-        let (table, entity) = (self.host.shared.table.borrow(), self.entity().as_str());
-        if !self.is_copied(&table, self.entity().kind()) {
-            return;
-        }
-        self.limit("a shared entity's state", state.len(), SHARED_STATE_BYTES);
-        let before = table.state(entity).map_or(0, SharedState::bytes);
-        if let Some(growth @ 1..) = SharedState::bytes_of(entity, state).checked_sub(before) {
-            self.limit("with this write, all shared data", table.bytes() + growth, SHARED_BYTES);
+        let table = self.host.shared.table.borrow();
+        let growth = table.growth_by_state(self.entity().as_str(), state);
+        if let Some(passed) = table.limit_passed_by(growth) {
+            self.await_sharing();
+            self.halt(fail(passed));
         }
         self.note_shared_commit(Some(state));
     }

@@ -76,7 +76,7 @@ impl Runtime {
     fn commit<T: StateType>(&self, of: &T, state: Option<&T::Value>, json: &mut Vec<u8>) {
         let (invocation, result_bytes) = (&*self.0, json.len());
         if invocation.step.request.handler == deletion::HANDLER {
-            if of.is_shared() {
+            if invocation.writes_shared() {
                 invocation.note_shared_commit(None);
             }
             return invocation.commit(TOMBSTONE, NO_STATE, deletion::RESULT);
@@ -86,7 +86,7 @@ impl Runtime {
             (Some(state), _) => self.encode_changed_state(of, state, json),
             (None, None) => self.encode_changed_state(of, &of.default(), json),
             (None, Some(untouched)) => {
-                if of.is_shared() {
+                if invocation.writes_shared() {
                     invocation.note_shared_commit(Some(&untouched.value));
                 }
                 return invocation.commit(untouched.schema, &untouched.value, json);
@@ -97,6 +97,10 @@ impl Runtime {
             return invocation.commit(TOMBSTONE, NO_STATE, result);
         }
         if of.is_shared() && deleted == 0 {
+            invocation.await_sharing();
+        }
+        // A deleted entity has no copy, whatever a late posting leaves in it.
+        if deleted == 0 && invocation.writes_shared() {
             invocation.check_shared_write(state);
         }
         invocation.commit(of.schema() | deleted, state, result);

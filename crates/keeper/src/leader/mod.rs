@@ -59,6 +59,7 @@ mod requests;
 #[cfg(test)]
 mod rig;
 mod sends;
+mod shared_room;
 mod sharing;
 mod splitter;
 mod status;
@@ -264,7 +265,7 @@ impl Leader {
             proposal.next_wake(now),
             queues.loans.next_wake(now),
             self.sends.next_wake(now),
-            self.sharing.next_wake(&self.waits.for_shared),
+            self.sharing.next_wake(&self.waits.for_shared, &queues.shared.room),
             self.background.next_wake(env, may_work),
             budget.brake.next_wake(),
             if env.view_trust.is_trusted() { by_view } else { Moment::NEVER },

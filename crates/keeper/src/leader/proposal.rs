@@ -191,6 +191,11 @@ impl Proposal {
         self.proven + (self.unproven + self.entries.len() - 1) as u64
     }
 
+    /// All that has been pushed is in entries with a lower number.
+    pub fn entries_begun(&self) -> u64 {
+        self.proven + (self.unproven + self.entries.len()) as u64
+    }
+
     /// Whether no entry waits to leave.
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()

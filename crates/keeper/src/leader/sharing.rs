@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use twinrun_proto::disk::{Damaged, Task};
+use twinrun_proto::limits::{SHARED_BYTES, SHARED_STATE_BYTES};
 use twinrun_proto::stream::SendId;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Moment, Name, Sealed};
@@ -13,6 +14,7 @@ use twinrun_shard::rows::{ComparisonKey, LoanKey, SharedTypeKey, UnconfirmedKey}
 use twinrun_shard::shared::{Existing, has_spread};
 
 use super::context::Context;
+use super::shared_room::SharedRoom;
 use super::timing::{COMPARE_SHARED_AGAIN, REVIEW_SHARED_EVERY};
 
 /// These bound what one entry adds to each stream.
@@ -43,6 +45,8 @@ struct Copying {
     shared_bytes: usize,
     /// The task, until it has ended.
     found: Result<Existing, Box<dyn Task<Existing>>>,
+    /// The room's mark for the last copies that it has made.
+    copied: Option<usize>,
     has_ended: bool,
 }
 
@@ -57,8 +61,12 @@ impl Sharing {
         self.is_busy = true;
     }
 
-    pub fn next_wake(&self, awaiting: &AwaitingShared) -> Moment {
-        if self.is_busy || !awaiting.is_empty() { self.review_at } else { Moment::NEVER }
+    pub fn next_wake(&self, awaiting: &AwaitingShared, room: &SharedRoom) -> Moment {
+        if self.is_busy || !awaiting.is_empty() || !room.is_quiet() {
+            self.review_at
+        } else {
+            Moment::NEVER
+        }
     }
 
     /// `may_work` says whether this leader is sure which entities are its own.
@@ -75,6 +83,7 @@ impl Sharing {
         self.review_at = cx.now() + REVIEW_SHARED_EVERY;
         self.is_busy = false;
         self.confirm(cx)?;
+        cx.queues.shared.room.review(cx.tables, cx.proposal)?;
         if !may_work || cx.tables.layout()?.owned.is_none() {
             return Ok(());
         }
@@ -113,11 +122,12 @@ impl Sharing {
         }
     }
 
-    /// Also lets the invocations run again whose types are ready.
+    /// Also lets the invocations run again whose types are ready. Some may be waiting for room.
     fn declare(&mut self, cx: &mut Context, awaiting: &mut AwaitingShared) {
+        let has_room = cx.queues.shared.room.is_worth_retrying();
         awaiting.retain(|name, invocations| {
             let shared = cx.queues.shared.current.type_named(name);
-            if shared.is_some_and(|it| it.is_settled()) {
+            if shared.is_some_and(|it| it.is_settled()) && has_room {
                 invocations.drain(..).for_each(|it| cx.queues.retry(cx.env.now.moment, it));
             } else if shared.is_none()
                 && !self.declared.contains(name)
@@ -145,7 +155,8 @@ impl Sharing {
             // The search sees only agreed rows, which must have every write from before the declaration.
             (None, Some(name)) if cx.tables.get_agreed(&SharedTypeKey(&name))?.is_some() => {
                 let found = Err(cx.tables.existing_of_type(&name)?);
-                self.copying = Some(Copying { name, shared_bytes, found, has_ended: false });
+                self.copying =
+                    Some(Copying { name, shared_bytes, found, copied: None, has_ended: false });
             }
             (None, _) => {}
         }
@@ -161,11 +172,18 @@ impl Copying {
             self.found = Ok(found);
         }
         let (Ok(found), false) = (&mut self.found, self.has_ended) else { return Ok(()) };
-        let fit = found.fit(self.shared_bytes);
+        // Other shards copy theirs meanwhile. Each waits until its own have spread, so the last sees all.
+        let is_full = self.copied.is_some() && cx.tables.shared()?.bytes() > SHARED_BYTES;
+        let fit = if is_full { Fit::TooLarge } else { found.fit(self.shared_bytes) };
+        let room = &mut cx.queues.shared.room;
         if fit == Fit::WithinLimits && !found.entities.is_empty() {
             let next =
                 found.entities.split_off(found.entities.len().saturating_sub(COPIED_AT_A_TIME));
+            self.copied = Some(room.count(next.len() * SHARED_STATE_BYTES));
             cx.proposal.push(Item::Shared(SharedStep::Copy(Sealed::new(next))));
+            return Ok(());
+        }
+        if self.copied.is_some_and(|mark| !room.has_spread(mark)) {
             return Ok(());
         }
         while let Some((entity, id)) = found.loans.last() {

@@ -4,11 +4,13 @@
 //! copy of a handler attests that digest, and the shard's replicas compare it with their own.
 //! `crates/shard/src/shared/mod.rs` says how the copies spread.
 
+mod growth;
 mod table;
 mod update;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::growth::{Growth, PassedLimit};
 pub use self::table::SharedTable;
 pub use self::update::{SharedUpdate, Updating};
 use crate::limits::SHARED_OVERHEAD_BYTES;

@@ -6,6 +6,9 @@ use super::{SharedState, SharedTable, SharedType};
 use crate::limits::BATCH_BYTES;
 use crate::{Entity, Seal};
 
+/// A message is closed at this size. One from each lane of a keeper must fit in a link's queue together.
+const PART_BYTES: usize = BATCH_BYTES / 4;
+
 /// One of the messages that together make the table with the digest `to` from the one with `from`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SharedUpdate {
@@ -36,7 +39,7 @@ impl SharedUpdate {
         let mut last = Self { types: to.types().to_vec(), removed, ..blank() };
         let (mut updates, mut bytes) = (Vec::new(), 0);
         for state in to.states_not_in(from) {
-            if bytes >= BATCH_BYTES {
+            if bytes >= PART_BYTES {
                 updates.push(std::mem::replace(&mut last, blank()));
                 bytes = 0;
             }
@@ -45,6 +48,11 @@ impl SharedUpdate {
         }
         updates.push(last);
         updates
+    }
+
+    /// Whether it is so large that nothing should be sent behind it until it has arrived.
+    pub fn is_full(&self) -> bool {
+        self.states.iter().map(SharedState::bytes).sum::<usize>() >= PART_BYTES
     }
 
     /// Whether it is the first of its messages.
@@ -135,7 +143,7 @@ mod tests {
     fn a_large_table_comes_in_parts_and_is_of_no_use_without_each() {
         let large = table((0..100).map(|key| state(key, 1, Some(30_000))));
         let mut updates = SharedUpdate::between(SharedTable::EMPTY, &large);
-        assert_eq!(updates.len(), 3);
+        assert_eq!(updates.len(), 12);
         assert!(updated(SharedTable::EMPTY, updates.clone()).is_some());
         updates.remove(1);
         assert!(updated(SharedTable::EMPTY, updates).is_none());

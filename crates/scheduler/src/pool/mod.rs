@@ -64,6 +64,8 @@ pub struct Pool {
     short_since: Option<Moment>,
     /// False only if no worker is skewed. It spares each input a look at every worker.
     may_be_skewed: bool,
+    /// False only if no table of shared data is underway. It spares each message a look at its worker.
+    may_be_supplying: bool,
     outbox: Vec<(NodeId, ToWorker)>,
 }
 
@@ -88,6 +90,7 @@ impl Pool {
             backlog_since: None,
             short_since: None,
             may_be_skewed: false,
+            may_be_supplying: false,
             outbox: Vec::new(),
         };
         pool.set_view(view);
@@ -175,6 +178,9 @@ impl Pool {
     }
 
     pub fn send(&mut self, node: NodeId, message: ToWorker) {
+        if self.may_be_supplying {
+            return self.send_in_turn(node, message);
+        }
         self.outbox.push((node, message));
     }
 
@@ -254,6 +260,9 @@ impl Pool {
                 self.may_be_skewed = true;
                 // Only the others can say whether it is their clock or ours.
                 self.survey(self.now());
+            }
+            if self.may_be_supplying {
+                self.go_on_supplying(from);
             }
         }
     }

@@ -132,7 +132,7 @@ impl Worker {
             Some(since) => {
                 ((self.last_ping_at - since) / 2).clamp(PING_AGAIN.first, PING_AGAIN.longest)
             }
-            None if self.process.is_none() => PING_AGAIN.first,
+            None if self.process.is_none() || self.shared.is_underway() => PING_AGAIN.first,
             None if self.skewed || self.draining => PING_AGAIN.longest,
             None => return None,
         };
@@ -166,7 +166,7 @@ impl Worker {
         }
         self.last_pong = pong.number;
         if self.process.is_some_and(|process| process != pong.incarnation) {
-            self.epoch += 1;
+            self.begin_epoch();
         }
         self.process = Some(pong.incarnation);
         (self.member.machine, self.build) = (pong.member.machine, Some(pong.build));
@@ -184,7 +184,7 @@ impl Worker {
     }
 
     pub fn handle_link_lost(&mut self, now: Moment, refused: bool) {
-        self.epoch += 1;
+        self.begin_epoch();
         (self.process, self.lost, self.lapse) = (None, true, None);
         self.unanswered_since.get_or_insert(now);
         self.last_pong = self.last_ping;
@@ -192,6 +192,11 @@ impl Worker {
             let asked = self.watched.iter_mut().filter(|w| w.after_ping < self.last_ping);
             asked.for_each(|watched| watched.ended = true);
         }
+    }
+
+    fn begin_epoch(&mut self) {
+        self.epoch += 1;
+        self.shared = Default::default();
     }
 
     /// Whether this process has ended. What was seen before it was first heard of does not count,
@@ -285,7 +290,7 @@ impl Worker {
     /// Whether it can be given work now.
     pub fn is_ready(&self, now: Moment, patience: Duration) -> bool {
         self.process.is_some()
-            && !(self.has_lapsed() || self.draining || self.skewed)
+            && !(self.has_lapsed() || self.draining || self.skewed || self.shared.is_underway())
             && self.silence(now) <= patience
     }
 

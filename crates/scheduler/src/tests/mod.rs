@@ -11,6 +11,7 @@ mod host;
 mod leader;
 mod placement;
 mod rig;
+mod shared;
 mod stalls;
 
 use std::time::Duration;

@@ -26,8 +26,8 @@ use twinrun_proto::shared::SharedState;
 use twinrun_proto::{Entity, Seal, ShardId};
 
 pub use self::declaration::Existing;
-pub use self::spread::has_spread;
 use self::spread::{News, learn};
+pub use self::spread::{are_taken, has_spread};
 pub(crate) use self::spread::{await_spread, inherit, note_adoption};
 use crate::context::{Context, Halt, ensure};
 use crate::entry::SharedStep;

@@ -129,7 +129,12 @@ pub fn await_spread(cx: &mut Context, outbox: &mut Outbox) -> Result<Vec<(ShardI
 }
 
 pub fn has_spread(tables: &mut Tables, write: &Unconfirmed) -> Result<bool, Damaged> {
-    for &(to, position) in &write.awaited {
+    are_taken(tables, &write.awaited)
+}
+
+/// Whether these shards have each taken this position of their stream.
+pub fn are_taken(tables: &mut Tables, positions: &[(ShardId, u64)]) -> Result<bool, Damaged> {
+    for &(to, position) in positions {
         if tables.get(&OutboundKey(to))?.is_none_or(|it| it.acknowledged <= position) {
             return Ok(false);
         }

@@ -8,7 +8,7 @@ use twinrun_handler::{App, Context, Outcome, Result, State};
 use twinrun_ledger::BankPayout;
 use twinrun_proto::client::Sends;
 use twinrun_proto::fault::{Fault, FaultKind, Pattern};
-use twinrun_proto::limits::SHARED_STATE_BYTES;
+use twinrun_proto::limits::{SHARED_BYTES, SHARED_STATE_BYTES};
 use twinrun_proto::view::Shape;
 use twinrun_proto::{BuildId, Entity, ShardId};
 
@@ -95,6 +95,11 @@ async fn set<const S: bool>(cx: Context<Rate<S>>, value: u64) -> Result<()> {
     Ok(())
 }
 
+async fn pad(cx: Context<Rate<false>>, bytes: usize) -> Result<()> {
+    cx.state().await.padding = "x".repeat(bytes);
+    Ok(())
+}
+
 async fn told(_: Context<Buyer>, _: Outcome<BankPayout>) -> Result<()> {
     Ok(())
 }
@@ -114,13 +119,20 @@ fn program(_: BuildId) -> App {
         .public("set", set::<false>)
         .internal("amend", set::<false>)
         .deletion(async |_: Context<Rate<false>>, ()| Ok(()))
-        .public("pad", async |cx: Context<Rate<false>>, bytes: usize| {
-            cx.state().await.padding = "x".repeat(bytes);
+        .public("pad", pad)
+        .internal("pad_too", pad)
+        .public("pad_all", async |cx: Context<Buyer>, keys: Vec<String>| {
+            for key in keys {
+                cx.call(&key, pad, LARGE).await?;
+            }
             Ok(())
         })
 }
 
 const SHARDS: u16 = 3;
+const LARGE: usize = SHARED_STATE_BYTES - 100;
+/// So many large rates fill the shared data.
+const FITTING: usize = SHARED_BYTES / SHARED_STATE_BYTES;
 
 fn market() -> Cluster {
     stage_on(Plan { shape: Shape { copies: 3, shards: SHARDS }, ..Plan::calm(0) }, program, &[6])
@@ -362,7 +374,7 @@ fn a_type_that_is_declared_late_shares_the_entities_that_it_has() {
 
 #[test]
 fn a_type_that_is_too_large_when_it_is_declared_fails_its_readers_and_not_its_writers() {
-    for (entities, bytes) in [(1, SHARED_STATE_BYTES), (500, SHARED_STATE_BYTES - 100)] {
+    for (entities, bytes) in [(1, SHARED_STATE_BYTES), (500, LARGE), (FITTING + 10, LARGE)] {
         let mut cluster = market();
         for nth in 0..entities {
             let pad = cluster.order_to("rate", &nth.to_string(), "pad", bytes);
@@ -373,6 +385,50 @@ fn a_type_that_is_too_large_when_it_is_declared_fails_its_readers_and_not_its_wr
         cluster.run_for(SECOND);
         cluster.stop_shard(ShardId(2));
         cluster.set_rate(&key_in("rate", 0), 1);
+    }
+}
+
+#[test]
+fn the_limits_hold_for_a_build_that_does_not_declare_the_type_and_for_a_whole_call() {
+    let mut cluster = market();
+    cluster.rate_in(0, "0");
+    let mut run = |kind, key: usize, handler, input: serde_json::Value| {
+        let question = cluster.order_to(kind, &key.to_string(), handler, input);
+        cluster.commit::<()>(question)
+    };
+    let failure = run("rate", 0, "pad", SHARED_STATE_BYTES.into()).unwrap_err();
+    assert!(failure.contains("a shared entity's state"), "{failure}");
+    (1..FITTING).for_each(|nth| run("rate", nth, "pad", LARGE.into()).unwrap());
+    let failure = run("buyer", 0, "pad_all", ["a", "b"].into()).unwrap_err();
+    assert!(failure.contains("all shared data"), "{failure}");
+    run("buyer", 0, "pad_all", ["a", "a"].into()).unwrap();
+    assert!(run("rate", 0, "pad", LARGE.into()).unwrap_err().contains("all shared data"));
+    run("rate", 1, "pad", 0.into()).unwrap();
+}
+
+#[test]
+fn writes_that_run_at_the_same_time_stop_at_the_limit() {
+    for is_by_calls in [false, true] {
+        let mut cluster = market();
+        cluster.rate_in(0, "0");
+        let keys = (0..3 * FITTING).map(|nth| nth.to_string());
+        let writes = Vec::from_iter(keys.map(|key| match is_by_calls {
+            true => cluster.order_to("buyer", &key, "pad_all", [&key]),
+            false => cluster.order_to("rate", &key, "pad", LARGE),
+        }));
+        cluster.ask(Patience::insisting(30 * SECOND), writes.clone());
+        let ends = Vec::from_iter(writes.into_iter().map(|it| cluster.commit::<()>(it)));
+        let stored = ends.iter().filter(|it| it.is_ok()).count();
+        let mut kept =
+            (0..).zip(&ends).filter(|(_, it)| it.is_ok()).map(|(key, _)| format!("{key}"));
+        let (shrunk, deleted) = (kept.next().unwrap(), kept.next().unwrap());
+        assert!((FITTING..FITTING + usize::from(SHARDS)).contains(&stored), "{stored} are stored");
+        assert!(ends.into_iter().filter_map(Result::err).all(|it| it.contains("all shared data")));
+
+        let shrinking = cluster.order_to("rate", &shrunk, "pad", 0);
+        let deletion =
+            Invocation::of_deletion(Entity::new("rate", &deleted).unwrap(), "delete").into();
+        assert!(cluster.succeeds(&shrinking) && cluster.succeeds(&deletion));
     }
 }
 

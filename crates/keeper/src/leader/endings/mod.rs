@@ -1,5 +1,6 @@
 //! What a leader does when a run or a prelude comes back from the scheduler.
 
+mod shared;
 #[cfg(test)]
 mod tests;
 mod waits;
@@ -22,6 +23,7 @@ use twinrun_scheduler::{
 use twinrun_shard::entry::{EncodedTurn, Item, Turn};
 use twinrun_shard::rows::PutOff;
 
+use self::shared::NO_SHARED_ROOM;
 use self::waits::Guessed;
 pub use self::waits::Waits;
 use super::budget::{Amount, Budget, Class};
@@ -174,6 +176,9 @@ impl<G: Guessed> Endings<'_, G> {
         let end = fenced.map_or(guess, |at| guess.min(logged + at));
         let steps = ended.agreed.iter().enumerate().take(end).skip(logged);
         for (at, step) in steps.take_while(|(_, step)| step.uncommitted.is_none()) {
+            if !self.takes_shared_room(self.queues.runs[id].steps[at], step) {
+                break;
+            }
             self.queues.runs[id].logged += 1;
             self.step_agreed(self.queues.runs[id].steps[at], &ended.attestors, step)?;
         }
@@ -205,6 +210,9 @@ impl<G: Guessed> Endings<'_, G> {
         let first_for_trial = self.leave_to_trial(slots, agreed, attestors);
         if let Some(at) = first_for_trial {
             (agreed, stop) = (&agreed[..at], Stop::Together);
+        }
+        if let Some(at) = self.first_without_shared_room(slots, agreed) {
+            (agreed, stop) = (&agreed[..at], Stop::Withheld(NO_SHARED_ROOM));
         }
         // The steps after a send that turns out to need a prelude or a loan may have passed it, so they run again.
         let is_passed = |(slot, step): (&Slot, &Agreed)| {
@@ -252,6 +260,10 @@ impl<G: Guessed> Endings<'_, G> {
             (Stop::Withheld(FENCED), Some((slot, rest))) => {
                 self.stop_at_fence(ticket, *slot);
                 // The steps behind it were run for nothing, and will be again while the fence is up.
+                (untried, stopped_after) = (rest, Some(done.len()));
+            }
+            (Stop::Withheld(NO_SHARED_ROOM), Some((slot, rest))) => {
+                self.await_shared_room(*slot, attestors);
                 (untried, stopped_after) = (rest, Some(done.len()));
             }
             (Stop::Withheld(why), Some((slot, rest))) => {

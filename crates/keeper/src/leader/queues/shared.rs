@@ -10,12 +10,14 @@ use twinrun_shard::Tables;
 use twinrun_shard::entry::{Item, SharedStep};
 use twinrun_shard::rows::SharingKey;
 
-use super::Queues;
+use super::{Queues, Slot};
 use crate::leader::proposal::Proposal;
+use crate::leader::shared_room::SharedRoom;
 
 #[derive(Default)]
 pub struct SharedTables {
     pub current: SharedTable,
+    pub room: SharedRoom,
     /// By digest: the number of the first attempt that began after the table was replaced.
     replaced: BTreeMap<Seal, u64>,
     /// The scheduler's count, when the table was last made from the rows.
@@ -42,6 +44,7 @@ impl Queues {
         tables: &mut Tables,
         proposal: &mut Proposal,
     ) -> Result<(), Damaged> {
+        self.shared.room.table.follow(tables.shared()?);
         let lacks = scheduler.lacks_of_shared();
         if std::mem::replace(&mut self.shared.lacks, lacks) != lacks {
             // Workers refuse a table whose content has been damaged here.
@@ -50,6 +53,15 @@ impl Queues {
             return Ok(());
         }
         self.replace_shared(scheduler.next_attempt(), tables, proposal)
+    }
+
+    /// The type of any shared entity that this invocation can have written.
+    #[inline]
+    pub fn shared_type_in_reach(&self, slot: Slot) -> Option<&str> {
+        let (table, invocation) = (&self.shared.room.table, &self.open[slot]);
+        let borrowed = invocation.need().map_or(&[][..], |need| self.loans.entities_of(need));
+        let mut entities = borrowed.iter().chain([invocation.request.entity()]);
+        entities.find(|it| table.copies(it.as_str())).map(|it| it.kind())
     }
 
     #[cold]

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use twinrun_proto::Entity;
 use twinrun_proto::atomic::loan::{Parties, Priority};
 use twinrun_proto::atomic::{self, Hosted, Wanted};
 use twinrun_proto::client::Reply;
@@ -272,6 +273,10 @@ impl Loans {
         atomic::Loans { states, paused: view.paused_handlers.iter().cloned().collect() }
             .put_on(&mut tape);
         Ok(Arc::new(Recording::Lent { tape, prelude: prelude.and_then(Recording::recorder) }))
+    }
+
+    pub fn entities_of(&self, id: NeedId) -> &[Entity] {
+        self.borrower.needs.get(id).map_or(&[], |need| &need.entities)
     }
 
     /// This invocation has been closed.
