@@ -26,6 +26,7 @@ A write that finds no room waits for the earlier ones to spread and runs again, 
 So the limit is not exact. Shards that hear each other pass it by about one write or atomic call each. A shard that hears nothing from the others can add more, but never takes its own table past the limit.
 
 A shard that copies a newly declared type now waits until its copies have spread, and then judges the whole table. The last to do so has seen all copies, and no reader runs before its word.
+The copies go by the same rule as writes. At first they went 64 at a time, and on 12 shards that flood left the tester's reader with no answer for 40 s.
 To judge in each shard when the type settles was rejected, as one shard could then serve readers while another had stopped copying.
 
 ## The link

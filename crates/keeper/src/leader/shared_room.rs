@@ -41,15 +41,20 @@ impl SharedRoom {
         if growth.bytes == 0 {
             return true;
         }
-        let by_all = usize::from(shards) * (self.logged - self.spread + growth.bytes);
-        let fits = self.table.limit_passed_by(growth).is_none()
-            && (self.is_quiet() || self.table.bytes() + by_all <= SHARED_BYTES);
+        let fits =
+            self.table.limit_passed_by(growth).is_none() && self.may_send(growth.bytes, shards);
         if fits {
             self.count(growth.bytes);
         } else {
             self.in_the_way = self.logged;
         }
         fits
+    }
+
+    /// Whether so much may join what is on its way.
+    pub fn may_send(&self, bytes: usize, shards: u16) -> bool {
+        let by_all = usize::from(shards) * (self.logged - self.spread + bytes);
+        self.is_quiet() || self.table.bytes() + by_all <= SHARED_BYTES
     }
 
     pub fn is_worth_retrying(&self) -> bool {

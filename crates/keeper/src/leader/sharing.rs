@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use twinrun_proto::disk::{Damaged, Task};
-use twinrun_proto::limits::{SHARED_BYTES, SHARED_STATE_BYTES};
+use twinrun_proto::limits::SHARED_BYTES;
 use twinrun_proto::stream::SendId;
 use twinrun_proto::version::Version;
 use twinrun_proto::{Moment, Name, Sealed};
@@ -177,10 +177,17 @@ impl Copying {
         let fit = if is_full { Fit::TooLarge } else { found.fit(self.shared_bytes) };
         let room = &mut cx.queues.shared.room;
         if fit == Fit::WithinLimits && !found.entities.is_empty() {
-            let next =
-                found.entities.split_off(found.entities.len().saturating_sub(COPIED_AT_A_TIME));
-            self.copied = Some(room.count(next.len() * SHARED_STATE_BYTES));
-            cx.proposal.push(Item::Shared(SharedStep::Copy(Sealed::new(next))));
+            let (mut next, shards) = (Vec::new(), cx.env.view.started_shards());
+            while next.len() < COPIED_AT_A_TIME
+                && let Some((entity, bytes)) =
+                    found.entities.pop_if(|(_, bytes)| room.may_send(*bytes, shards))
+            {
+                self.copied = Some(room.count(bytes));
+                next.push(entity);
+            }
+            if !next.is_empty() {
+                cx.proposal.push(Item::Shared(SharedStep::Copy(Sealed::new(next))));
+            }
             return Ok(());
         }
         if self.copied.is_some_and(|mark| !room.has_spread(mark)) {

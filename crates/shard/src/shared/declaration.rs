@@ -22,8 +22,8 @@ use crate::tables::Tables;
 /// A shard's entities of one type.
 #[derive(Default)]
 pub struct Existing {
-    /// Not all of them, if they do not fit.
-    pub entities: Vec<Entity>,
+    /// Each with the bytes of its copy. Not all of them, if they do not fit.
+    pub entities: Vec<(Entity, usize)>,
     /// Their hosts may have written them without knowing of the declaration. The end of a loan copies that.
     pub loans: Vec<(Entity, LoanId)>,
     /// Of those that had no copy.
@@ -52,10 +52,11 @@ impl Tables {
                     in_place::record(&mut Cursor(row)).filter(|it| !it.is_deleted())
                 && found.uncopied_bytes <= SHARED_BYTES
             {
-                found.entities.push(Entity::decoded(name));
+                let bytes = SharedState::bytes_of(name, record.value);
+                found.entities.push((Entity::decoded(name), bytes));
                 found.has_large_state |= record.value.len() > SHARED_STATE_BYTES;
                 if copies.state(name).is_none() {
-                    found.uncopied_bytes += SharedState::bytes_of(name, record.value);
+                    found.uncopied_bytes += bytes;
                 }
             } else if (table, key.first()) == (Table::Metadata, Some(&LoanKey::PREFIX))
                 && let Ok(Loan { entity, id, .. }) = codec::decode(row)
