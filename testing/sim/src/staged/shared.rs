@@ -433,6 +433,23 @@ fn writes_that_run_at_the_same_time_stop_at_the_limit() {
 }
 
 #[test]
+#[should_panic(expected = "two shards have taken the last room")]
+fn known_issue_shards_that_have_not_heard_of_each_others_writes_stop_at_the_limit() {
+    let mut cluster = market();
+    cluster.rate_in(0, "0");
+    for nth in 1..FITTING {
+        let write = cluster.order_to("rate", &format!("r{nth}"), "pad", LARGE);
+        assert!(cluster.succeeds(&write));
+    }
+    cluster.run_for(SECOND);
+    cluster.withhold_news();
+    let last = [0, 1].map(|shard| cluster.order_to("rate", &key_in("rate", shard), "pad", LARGE));
+    assert!(last.iter().all(|it| !cluster.succeeds(it)));
+    cluster.revive_shards();
+    assert!(!last.iter().all(|it| cluster.succeeds(it)), "two shards have taken the last room");
+}
+
+#[test]
 fn a_restored_shard_runs_no_reader_on_a_copy_that_the_cut_has_left_behind() {
     let (mut cluster, rate, buyer) = (market(), key_in("rate", 0), key_in("buyer", 2));
     cluster.rate_in(2, &rate);
