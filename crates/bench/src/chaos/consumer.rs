@@ -38,6 +38,13 @@ struct Line {
     cursor: Option<String>,
 }
 
+/// The feed has moved on with no commit to show.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BareCursor {
+    cursor: String,
+}
+
 impl Consumer {
     pub fn new(program: PathBuf, cluster_file: PathBuf) -> Self {
         Self { program, cluster_file, cursor: None, commits: Vec::new(), kills: 0 }
@@ -75,6 +82,11 @@ impl Consumer {
         let mut lines = BufReader::new(process.stdout.take().expect("it is piped")).lines();
         let mut page = Vec::new();
         while let Some(line) = lines.next_line().await? {
+            if let Ok(BareCursor { cursor }) = serde_json::from_str(&line) {
+                ensure!(page.is_empty(), "a page has ended with no cursor");
+                self.cursor = Some(cursor);
+                continue;
+            }
             let Line { entity, version, origin, idempotency_key, events, cursor } =
                 serde_json::from_str(&line).context(line)?;
             let account = key_of_account(&entity).with_context(|| format!("it got {entity}"))?;
