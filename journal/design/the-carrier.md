@@ -5,7 +5,7 @@ We suspected the log, and planned direct I/O and one beat for all shards. Neithe
 
 All figures are from 32 virtual cores with 12 workers and a million accounts, in builds with 8 codegen units and no recorded profile, which also wrote a trace. Every audit passed.
 An invocation took about 105 µs there. Rates are in thousands a second, and a pair is p50/p99 in ms. Runs in which other tenants took over 3% are marked with a star, or left out.
-Three branches keep the trace and every trial: `carrier-trials-1` to `carrier-trials-3`.
+Three patches keep the trace and every trial: [the first](carrier-trials-1.patch) applies to `66a8e6f3`, [the second](carrier-trials-2.patch) to `ad375a1b` and [the third](carrier-trials-3.patch) to `b2d4fe4f`.
 
 Equal runs differed by more than most changes gain. So the later trials **took turns within one run**, every 0.5 to 1.2 s, and the first 30% of each turn was left out. Rows that say "in turns" are of that kind.
 

@@ -16,6 +16,6 @@ Twelve of about 2,600 seeds failed at that commit. These are not traced.
 
 | Seeds | What happens |
 | --- | --- |
-| 4001467, 4002044, 4002419 | An effect that a split's parent had just claimed stays pending after both shards are recovered and the split is salvaged. The child's leader may not load the claims that it is given. |
+| 4001467, 4002044, 4002419 | An effect that a split's parent had just claimed stays pending after both shards are recovered and the split is salvaged. In the first, the parent had logged the answer just before it released its slots. By reading, the send to the outcome handler was then lost on its way to the child, so the row waits to be judged for ever. |
 | 4002596 | Just after another keeper's disk is swapped, a leader says that its own has forgotten commits that the archive has, and the shard never serves again. It may be the bug above. |
 | 4002212 | `recover` never ends. The simulator's empty disks may have founded the directory again, which real keepers would not. |
