@@ -84,3 +84,95 @@ and calls stood in line for admission six times as long as for their crew.
 2. A keeper spends 2.4 times as much on system calls and the tunnel as on computing. It handles more than one packet for each commit, so fewer and larger writes to each peer come next.
 3. The tail follows the slowest machine of a call's path. A leader should leave a slow machine sooner, and the balancer should not then pile shards on a few.
 4. More workers would change nothing. Their machines are 93% idle.
+
+## One host, before release 0.7
+
+**The question.** [The carrier](the-carrier.md), [batches in the leader](leader-batches.md), [cheaper entries](cheaper-entries.md) and [cheaper copies](copies-in-place.md) were each timed without a recorded profile,
+and three of them on a crowded host. What does the release build gain from them together?
+
+**The answer is thin.** In the one round that counts, it held 20 ms one step higher than release 0.5. It committed no more of 300, and used 7 to 13% more processor time for each invocation.
+On a quieter day `cb8bad51`, from just before 0.5, had held that step too, in two rounds of three.
+The new build also deals out cores better in a local cluster, which users' own machines do not gain. These runs cannot tell that gain from the others.
+
+### Every run
+
+Release 0.5 (`546d0c6e`) and `49fd30b6` were each built with `cargo build --locked --release` and their own recorded profile. They took turns on a fresh virtual machine with 32 cores of an AMD EPYC, with the data on its disk.
+Each used its own generator and mocks. Every audit passed. Rates are in thousands a second, and a pair is p50/p99 in ms.
+
+    twinrun bench --workers 12 --accounts 1000000 --seconds 4 --seed SEED --rate 150000,180000,210000,240000,270000,300000
+
+The seeds of the three rounds were 90418 to 90420. **The host was not quiet.** A star marks a run in which other tenants took over 3% of the processor time, and such a run counts neither way.
+The method asks for three that count on each side, and we have one. Each cell has the rate committed, the pair, and the µs of processor time for an invocation. "Over" means that over 1% of calls failed.
+
+| Build and round | Stolen | 150 | 180 | 210 | 240 | 270 | 300 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.5, first* | 12.8% | 149, 19/86, 115 | 163, 98/over, 109 | 194, 71/over, 103 | 229, 50/over, 93 | 240, 61/over, 90 | 240, 68/over, 88 |
+| New, first* | 8.0% | 150, 12.5/36, 123 | 180, 15/55, 110 | 209, 15/43, 100 | 239, 16.5/45, 94 | 264, 23/over, 89 | 248, 86/over, 96 |
+| 0.5, second* | 4.1% | 149, 14.5/33, 111 | 180, 9.7/26, 98 | 209, 10/23, 89 | 239, 13.6/31, 85 | 263, 39/over, 83 | 287, 46/over, 77 |
+| New, second* | 3.3% | 149, 7.6/17, 118 | 179, 10.6/24, 111 | 209, 11.6/26, 101 | 239, 13.6/29, 95 | 266, 24/246, 89 | 299, 20/130, 85 |
+| 0.5, third | 0.2% | 149, 8.1/18.0, 105 | 179, 9.0/18.3, 97 | 209, 11.0/22.5, 91 | 241, 14.7/240, 85 | 267, 15.6/191, 79 | 286, 21/over, 78 |
+| New, third | 2.6% | 149, 7.8/14.1, 119 | 179, 8.3/17.7, 108 | 209, 9.5/18.7, 98 | 239, 11.7/24.4, 91 | 269, 19.5/45, 87 | 286, 25/over, 87 |
+
+Only the cells with "over" had errors. The third round was not even: during the new build's last two steps, other tenants took 8.6 and 3.3%, against 0.1% or less during the old one's.
+
+The new build then ran each of these once, on a million accounts unless the row says otherwise. A time after "over" is the p99 of the calls that were answered.
+
+| Run | Stolen | Offered: committed, p50/p99, µs |
+| --- | --- | --- |
+| Past the peak, 3 s each | 2.4% | 330: 318, 29/over (67), 81. 360: 306, 47/over (473), 85. 420: 316, 168/over (461), 84. 480: 323, 66/over (434), 83 |
+| Three times the peak, 8 s* | 5.2% | 968: 281, over (137), 91. Every error was a 429. The generator's own lag had a p99 of 206 ms |
+| `atomic-shared`, 4 s each | 0.1% | 90: 89, 7.2/12.7, 140. 120: 119, 9.0/14.6, 129. 150: 148, 10.4/22.9, 112 |
+| `atomic`, 4 s | 0.1% | 60: 59, 15.0/27.8, 265 |
+| Five keepers and three replicas, 3 s each* | 7.4% | 120: 120, 10/29, 149. 180: 180, 14/45, 117. 210: 210, 16/40, 106. 240: 237, 42/229, 97. 300: 267, 82/over (537), 92. 360: 275, 119/over (414), 93 |
+| Five keepers and five replicas, 3 s each | 2.8% | 120: 120, 12/31, 176. 180: 179, 20/95, 129. 210: 175, 32/over (293), 134. 240: 194, 32/over (134), 125. 300: 179, 350/over (889), 136. 360: 165, over (737), 147 |
+| `--http --batches`, 4 s each | 1.7% | 180: 179, 16/48, 127. 210: 210, 25/85, 118 |
+| `keeper-killed`, 18 s | 0.9% | 120: 120, 7.8/19.3, 126. Its two shards served again after 18 ms, the longest wait was 51, and no call failed. One-second p99s of 33 and 31 missed the two requirements of 20 |
+| 40 million accounts, 5 minutes | 3.0% | 180: 179, 12.1/81, 118. The p99.9 was 241 and the longest wait 546 |
+
+The last run had `--dated-keys`, and `twinrun retention --keep-keys 60s --keep-history 60s` from its start. Its stolen share includes the funding and the audit of 23.8 million balances, and is too close to 3% to say whether it counts.
+It refused 11,755 calls, all between about seconds 70 and 100. The keepers took up to 16.5 GB of memory, and ended with 40.7 GB on the disk. The disk was still filling late in the load, so the run shows no steady state.
+
+### By stage and by role
+
+The bench prints processor time by role. The stages are the means of the keepers' `twinrun_stage_seconds`, and the threads' times come from `testing/time-budget/record.py`.
+The short run is the new build's third round, with the step's second of warm-up. In the starred rounds, no stage at 240 took over 1 ms more.
+
+| Mean, in ms | At 240 on a million accounts | At 180 on 40 million | The limit above | That count on one host |
+| --- | --- | --- | --- | --- |
+| **A whole call, at its caller (p50)** | **11.7** | **12.1** | **10** | **0.9** |
+| The wait for admission, and the prelude | 1.35 | 1.89 | 1.5 | 0.4 |
+| The debit's queue at its entity | 0.00 | 0.02 | 0 | 0 |
+| The debit's crew | 2.40 | 2.44 | 2 | 0.1 |
+| The debit's log | 1.97 | 2.96 | 2.3 | 0.3 |
+| The credit's queue | 0.66 | 0.68 | 0 | 0 |
+| The credit's crew | 2.53 | 3.13 | 2 | 0.1 |
+| The credit's log | 2.00 | 3.02 | 2.3 | 0.3 |
+
+The limit above is for a round trip of 2 ms, which this host does not have. The last column counts the same nine hops and two syncs with a round trip of 0.1 ms and a sync of 0.2 ms.
+Those two were measured on such a host earlier, and not in these runs. So under this load a typical call takes 13 times the limit of one host, and about as long as the limit for separate machines.
+
+| | At 240 on a million accounts | At 180 on 40 million |
+| --- | --- | --- |
+| µs for an invocation: keepers, workers, the generator, the mocks | 54, 26, 6, 5 | 76, 29, 8, 6 |
+| Cores in lanes, polling included | 8.5 | 8.9 |
+| In carriers, polling included | 2.3 | 2.2 |
+| In savers, and in mergers | 1.1, and 0.1 or less | 1.0, 0.5 |
+| In the logs' writers | 0.7 | 0.7 |
+| In workers: handlers, main threads, effects | 4.7, 1.0, 0.4 | 3.9, 0.9, 0.3 |
+| In the generator, and in the mocks | 1.5, 1.1 | 1.3, 1.0 |
+| Of all these, in the kernel | 7.0 | 7.1 |
+| Idle cores | 9.7 | 10.2 |
+| Threads that are ready and have no core | 7.0 | 8.0 |
+| MB written to the disk a second | 564 | 337 |
+
+### What stands in the way now
+
+1. **Threads wait for a core while cores are idle.** Seven are ready at any time, and nearly ten cores do nothing. We did not record which threads wait.
+   [The carrier's trials](the-carrier.md#what-is-left) found followers, savers and mergers crowded on the few cores that the pollers leave.
+2. **The peak is about 320, and takes only 26 to 27 of the 32 cores.** Six lanes lead, and they run all the time, as they poll. These runs cannot tell their work from their polling.
+   Their profile [is flat](leader-batches.md#what-the-profile-said), and [so is that of applying](cheaper-entries.md#the-floor), so no single cost is left to remove there.
+3. **The savings in the code do not show in the total.** The carriers take nearly 10 µs an invocation at 240, and the whole is 6 µs above release 0.5. Handler threads take 20 µs, where [the aim was 13](copies-in-place.md).
+4. **A stage takes 2 to 3 ms, for microseconds of computing on each call.** The rest goes to the call's batch, to [the beat](the-beat.md) and to waits for a core. Shorter beats [lost near the peak](the-carrier.md#what-failed).
+5. **The tail at 40 million accounts is not traced.** Its p99 is four times the goal, and each log stage takes 1 ms more than in the short run, at a lower rate. Other tenants may be part of the cause.
+6. **Past the peak, the calls that are taken wait too long.** Their p99 is over 400 ms from 360 to 480. With five replicas, the rate committed also falls, from 194 to 165.
+7. **HTTP batches may have become slower.** Their p99 at 180 was 48, where `cb8bad51` had 20 to 23 on another day. That is one run, and the two builds should take turns.
