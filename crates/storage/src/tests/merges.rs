@@ -22,7 +22,7 @@ fn merges_keep_the_runs_few() {
     fill(&mut *store, 0..3000, &mut rows);
     eventually(|| {
         save(&mut *store, "head");
-        files(dir.path(), ".run").len() < 50
+        files(dir.path(), ".run").len() < 10 * Table::ALL.len()
     });
     assert_rows(&mut *store, &rows);
     drop(store);
