@@ -29,8 +29,6 @@ fn a_fast_clock_dates_no_cut_and_no_audit_record_and_erases_nothing() {
         let time = await_archive(&site);
         assert!(is_true(&time), "a cut is dated {time}");
         site.run("fault clear");
-        // Its last fast reading would bear out the next keeper's, and that is two wrong clocks at once.
-        std::thread::sleep(CLOCK_SKEW);
     }
     let log: Value = site.run("audit --json").parse().unwrap();
     assert!(
