@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/operations/operations.md has a runbook entry for each, and alerts.test.yaml a test.
+# Prometheus alert rules. docs/reference/alerts.md has a runbook entry for each, and alerts.test.yaml a test.
 # They expect the keepers of one cluster to be scraped as the job `twinrun`.
 groups:
   - name: twinrun

@@ -279,7 +279,7 @@ Except in the last section, the machines were virtual, on one network. Each mach
 one thread on its own cores and is full at 20,000 to 30,000 packets a second. That makes packets slow and costly. Processors
 differed by up to a factor of two, and keepers had 8 cores. Each figure is one run of
 [`twinrun bench`](../../docs/internals/benchmark.md#from-several-machines) with 3 copies, and each run below passed its audit. Round trips are ICMP
-echoes between keepers during the run. Clusters of 2,000 workers have run only in the [simulator](../../docs/internals/testing.md#large-clusters).
+echoes between keepers during the run. Clusters of 2,000 workers have run only in the [simulator](../../docs/internals/testing.md).
 
 ### 600 worker machines
 
@@ -460,7 +460,7 @@ That is exactly the 4 × 10¹⁹ that was deposited, and so were the restored cl
 
 ## Storage
 
-Runs A, B and C are the commands in [Storage](../../docs/internals/storage.md#figures).
+Runs A, B and C are the commands in [Storage](../../docs/internals/storage.md).
 
 Each is one run of a build without LTO, on a virtual machine with 32 AMD EPYC cores and ext4. They are from commit `231a6b2`,
 with the machine to themselves. Unlike a keeper, the example does

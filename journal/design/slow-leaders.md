@@ -6,7 +6,7 @@
 | --- | --- |
 | The shard's own latency, against its past | Not built. Load raises it too, and only a change of leader would tell the two apart. |
 | The leader's round trip to its followers | Not built, for the same reason: nothing that leaves the leader out is there to compare with. |
-| **What each machine adds to that latency, against the followers'** | One figure and one comparison. [The manual](../../docs/internals/replication.md#slow-leaders) has its parts. |
+| **What each machine adds to that latency, against the followers'** | One figure and one comparison. [The manual](../../docs/internals/replication.md) has its parts. |
 
 ## False alarms that were found
 

@@ -27,8 +27,12 @@ struct Recipes;
 struct Deletion;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/guide/builds.md")]
-struct Builds;
+#[doc = include_str!("../../../docs/guide/stored-data.md")]
+struct StoredData;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/reference/services.md")]
+struct OwnServices;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/guide/shared-data.md")]

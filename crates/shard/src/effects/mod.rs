@@ -11,7 +11,7 @@
 //! Answers are opaque here. A crew judges them one at a time, by running the handler that is to
 //! hear the outcome: a decisive answer ends in that handler's commit, and any other in a [`Ruling`].
 //!
-//! The table of what each event does in each stage is in `docs/guide/services.md`, and `tests/stages.rs`
+//! The table of what each event does in each stage is in `docs/reference/services.md`, and `tests/stages.rs`
 //! checks every cell.
 
 mod backoffs;

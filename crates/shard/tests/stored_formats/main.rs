@@ -10,7 +10,7 @@ use std::{env, fs};
 
 const ADVICE: &str = "\
 Stored data must keep its meaning. Add a variant at the end of its enum, give a new kind of row an unused
-prefix, and add a field to a row through `Extras`, as docs/internals/formats.md shows.
+prefix, and add a field to a row through `Extras`, as docs/internals/formats.md says.
 If you only renamed or moved something, or its reader handles the old encoding itself, make the same
 change in crates/shard/tests/stored_formats/released.txt.";
 const UPDATE: &str = "RECORD_FORMATS=1 cargo test -p twinrun-shard --test stored_formats";

@@ -142,7 +142,7 @@ fn every_alert_watches_a_real_metric_and_has_a_runbook_entry() {
     });
     let rules = include_str!("../../../../deploy/alerts.yaml");
     let tests = include_str!("../../../../deploy/alerts.test.yaml");
-    let runbook = include_str!("../../../../docs/operations/operations.md");
+    let runbook = include_str!("../../../../docs/reference/alerts.md");
     let words = rules.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
     for metric in words.filter(|word| word.starts_with("twinrun_")) {
         assert!(served.contains(metric), "{metric} is not served");
