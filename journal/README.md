@@ -42,6 +42,7 @@ Each file is named after its symptom.
 - [Restoring to before a payout](design/restoring-past-payouts.md)
 - [The baseline](design/baseline.md)
 - [The time of a first build](design/build-time.md)
+- [The shape of the manual](design/the-manual.md)
 - [Measuring without fooling ourselves](design/benchmark.md)
 - [Telling a bad machine from a bad handler](design/blame.md)
 - [Clients that trust the keeper less, and a dashboard that diagnoses](design/callers.md)
