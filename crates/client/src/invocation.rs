@@ -99,6 +99,13 @@ impl Invocation {
         Self(EncodedRequest::of_call(entity, key, twinrun_proto::deletion::HANDLER, b"null"))
     }
 
+    /// Stores an entity's state again as the active build writes it, which migrates it and gives it its
+    /// index entries. It is declined if the entity has no state.
+    pub fn of_rewrite(entity: Entity, key: &str) -> Result<Self, Error> {
+        check_key("idempotency key", key)?;
+        Ok(Self(EncodedRequest::of_call(entity, key, twinrun_proto::index::REWRITE, b"null")))
+    }
+
     /// Puts the call in the trace of a W3C `traceparent`, with the services that its handler calls. One
     /// that is malformed is dropped, as that standard asks.
     #[must_use]

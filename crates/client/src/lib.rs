@@ -50,6 +50,7 @@ pub use invocation::{Invocation, new_key};
 pub use query::Query;
 pub use twinrun_proto as proto;
 pub use twinrun_proto::Entity;
+pub use twinrun_proto::index::lookup::{IndexEntry, IndexLookup, IndexPage};
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/guide/client.md")]

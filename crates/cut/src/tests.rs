@@ -73,7 +73,7 @@ fn part_that_settles(sends: Vec<Outgoing>, findings: Findings) -> Row {
     let (at, handler, events, result, effects) = Default::default();
     let record = Record::new(&ann(), 2, 1, at, "{}".into());
     let commit = Commit { record, handler, events, result, sends, effects, findings };
-    let outcome = codec::encode(&Outcome { ending: Ending::Commit(commit), calls: Seal(0) });
+    let outcome = codec::encode(&Outcome::new(Ending::Commit(commit), Seal(0)));
     let subject = Part::request(InvocationId([1; 16]), 1, (ann(), "capture"), "1".into()).subject;
     let decision = Decision { at, parts: 2, send: None };
     let decided = Decided { loan: LoanId(Seal(1)), base: Seal(1), decision };

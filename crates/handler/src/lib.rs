@@ -36,6 +36,7 @@ pub mod author {
     pub use bytes::Bytes;
     pub use futures_util::future::{join, join_all, try_join, try_join_all};
     pub use twinrun_proto::effect::{EffectId, EffectKey, Setback};
+    pub use twinrun_proto::index::Index;
     pub use twinrun_proto::timer::TimerId;
     pub use twinrun_proto::{Entity, Timestamp, limits};
 

@@ -7,6 +7,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use twinrun_proto::index::Index;
 
 use crate::error::{Error, Result};
 use crate::lossless::{self, Upgrades};
@@ -33,6 +34,10 @@ pub trait State: Serialize + DeserializeOwned + PartialEq + Default + 'static {
     /// Lets any handler read entities of this type with [`Context::shared`](crate::Context::shared).
     /// Every shard and worker keeps a copy of them all, so it suits data that is small and seldom changes.
     const SHARED: bool = false;
+
+    /// Lets callers find entities by the values of stored fields. An entity has no entry while one of an
+    /// index's fields is null or absent, and an entry for each item of a field that is a list.
+    const INDEXES: &'static [Index<'static>] = &[];
 
     /// Reads state that was written under the earlier schema `from`. Nothing checks what an
     /// implementation of this, or of [`Self::migrate_text`], keeps of the stored data.
@@ -103,6 +108,10 @@ impl<S: State> StateType for TypeOfState<S> {
 
     fn is_shared(&self) -> bool {
         S::SHARED
+    }
+
+    fn indexes(&self) -> impl Iterator<Item = Index<'_, &'static str>> {
+        S::INDEXES.iter().map(|it| Index::new(it.name, it.fields))
     }
 
     fn carried(&self) -> &[&'static str] {

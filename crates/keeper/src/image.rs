@@ -83,7 +83,7 @@ impl Content {
             Table::History | Table::Names => Ok(Self::Other),
             Table::Ordered => Ok(match OrderedRow::decode(key, value)? {
                 OrderedRow::Timer(timer) => Self::Timer(timer),
-                OrderedRow::Location(_) => Self::Other,
+                OrderedRow::Location(_) | OrderedRow::IndexEntry(_) => Self::Other,
             }),
             Table::Metadata => {
                 let kind = key.first().copied().and_then(BookKind::of);
@@ -150,6 +150,8 @@ impl Content {
             SharedStateKey | SharedTypeKey | SharingKey | ComparisonKey | UnconfirmedKey => {
                 Self::Other
             }
+            // It speaks only of the states beside it.
+            IndexedTypeKey => Self::Other,
             // The shard's own records and upkeep.
             AuditKey | RecordedKey | OpenPageKey | ExtentKey | SpanKey | BucketKey
             | KeyWindowKey | DeletionKey | ErasedKey | ErasableKey | FencesKey | LastCutKey

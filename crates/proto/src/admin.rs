@@ -223,6 +223,7 @@ pub enum AdminAnswer {
     LostSpan(String),
     Erasable(crate::Sealed<commits::Erasable>),
     FirstSettlement(Option<Settlement>),
+    Index(Box<crate::index::lookup::ShardEntries>),
 }
 
 /// A page may be short, or even empty, and still have a next.

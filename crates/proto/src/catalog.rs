@@ -22,6 +22,8 @@ pub struct Catalog {
     /// Workers of one build may differ in these.
     pub services: Vec<Name>,
     pub state_schemas: crate::deployment::StateSchemas,
+    /// By entity type. A type with none is left out.
+    pub indexes: BTreeMap<Name, Vec<crate::index::Definition>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

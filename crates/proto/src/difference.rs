@@ -66,7 +66,7 @@ fn descend(place: String, values: Vec<Option<&Value>>) -> Option<(String, Vec<St
 
 /// An outcome's parts, most telling first. Outcomes with equal endings have the same parts.
 fn describe(encoded: &[u8]) -> Vec<(&'static str, Value)> {
-    let Ok(Outcome { ending, calls }) = codec::decode(encoded) else {
+    let Ok(Outcome { ending, calls, .. }) = codec::decode(encoded) else {
         return vec![("ending", json!(format!("undecodable: {}", encoded.escape_ascii())))];
     };
     let mut parts = match &ending {
@@ -138,7 +138,7 @@ mod tests {
         let (handler, events, sends, effects, findings) = Default::default();
         let commit =
             Commit { record, handler, events, result: "null".into(), sends, effects, findings };
-        codec::encode(&Outcome { ending: Ending::Commit(commit), calls: Seal(0) })
+        codec::encode(&Outcome::new(Ending::Commit(commit), Seal(0)))
     }
 
     fn compare(a: &[u8], b: &[u8]) -> Option<(String, String, String)> {

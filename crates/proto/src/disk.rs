@@ -187,9 +187,9 @@ pub enum Table {
     History,
     /// As `Ids`, for dated idempotency keys. It is a [dated table](Table::is_dated).
     DatedIds,
-    /// Distant timers. Hundreds of millions of rows that stay on the disk, and are read by [range](Store::ranges).
+    /// Distant timers and the entries of indexes. Hundreds of millions of rows that stay on the disk, and are read by [range](Store::ranges).
     Ordered,
-    /// An empty row under the key of each state that [is listed](crate::listing::name_row). It is ordered too.
+    /// A short row under the key of each state that [is listed](crate::listing::name_row). It is ordered too.
     /// Each store keeps it up by itself as states are written, so it is in no scan and no shard's sum.
     Names,
 }
@@ -251,6 +251,55 @@ pub struct Row {
     pub table: Table,
     pub key: Bytes,
     pub value: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Direction {
+    #[default]
+    Ascending,
+    Descending,
+}
+
+impl Direction {
+    /// The lesser is met first.
+    pub fn compare(self, a: &[u8], b: &[u8]) -> std::cmp::Ordering {
+        if self == Self::Ascending { a.cmp(b) } else { b.cmp(a) }
+    }
+
+    /// Takes items that ascend.
+    pub fn along<I: DoubleEndedIterator>(self, mut items: I) -> impl Iterator<Item = I::Item> {
+        std::iter::from_fn(
+            move || if self == Self::Ascending { items.next() } else { items.next_back() },
+        )
+    }
+
+    /// Divides a range into the keys that are met up to and including `last`, and the rest.
+    pub fn split(self, Range { start, end }: Range<Bytes>, last: &[u8]) -> [Range<Bytes>; 2] {
+        let at = if self == Self::Ascending { after(last) } else { Bytes::copy_from_slice(last) };
+        let (lower, upper) = (start.clone()..at.clone().min(end.clone()), at.max(start)..end);
+        if self == Self::Ascending { [lower, upper] } else { [upper, lower] }
+    }
+}
+
+/// The lowest key that follows this one.
+pub fn after(key: &[u8]) -> Bytes {
+    [key, &[0]].concat().into()
+}
+
+/// How [ranges](Store::ranges) are read.
+#[derive(Clone, Copy, Debug)]
+pub struct Walk {
+    pub direction: Direction,
+    /// It stops once it has passed so many bytes of keys and values, those of deleted rows included.
+    pub max_bytes: usize,
+}
+
+impl Walk {
+    pub const WHOLE: Self = Self::ascending(usize::MAX);
+
+    pub const fn ascending(max_bytes: usize) -> Self {
+        Self { direction: Direction::Ascending, max_bytes }
+    }
 }
 
 /// What a read of [ranges](Store::ranges) has found.
@@ -341,13 +390,12 @@ pub trait Store: Send {
     /// Up to `limit` rows of [`Table::Metadata`] whose keys are in `keys`, in key order.
     fn book(&mut self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Row>, Damaged>;
 
-    /// The rows of an [ordered table](Table::is_ordered) in each of these ranges in turn, in key order. It
-    /// stops once it has passed `max_bytes` of keys and values, those of deleted rows included. It waits for the disk.
+    /// The rows of an [ordered table](Table::is_ordered) in these ranges, which ascend. It waits for the disk.
     fn ranges(
         &mut self,
         table: Table,
         keys: &[Range<Bytes>],
-        max_bytes: usize,
+        walk: Walk,
     ) -> Result<RangeRows, Damaged>;
 
     /// The same rows, as they are now. Another thread waits for the disk, and wakes the lane.
@@ -355,9 +403,9 @@ pub trait Store: Send {
         &mut self,
         table: Table,
         keys: &[Range<Bytes>],
-        max_bytes: usize,
+        walk: Walk,
     ) -> Box<dyn Task<RangeRows>> {
-        Box::new(Finished(Some(self.ranges(table, keys, max_bytes))))
+        Box::new(Finished(Some(self.ranges(table, keys, walk))))
     }
 
     /// Starts saving the rows as they are now, together with `head`, atomically. Not called while
@@ -544,15 +592,15 @@ impl<T: Send> Task<T> for Finished<T> {
     }
 }
 
-/// [`Store::ranges`] for a store that has its rows in memory. `from` gives them in order from a key on.
-pub fn rows_in_ranges<I: Iterator<Item = Result<Row, Damaged>>>(
+/// [`Store::ranges`] for a store that has its rows in memory. `within` gives those of a range in key order.
+pub fn rows_in_ranges<I: DoubleEndedIterator<Item = Result<Row, Damaged>>>(
     keys: &[Range<Bytes>],
-    max_bytes: usize,
-    from: impl Fn(&Bytes) -> I,
+    Walk { direction, max_bytes }: Walk,
+    within: impl Fn(&Range<Bytes>) -> I,
 ) -> Result<RangeRows, Damaged> {
     let (mut rows, mut bytes) = (Vec::new(), 0);
-    for keys in keys {
-        for row in from(&keys.start).take_while(|it| !matches!(it, Ok(it) if it.key >= keys.end)) {
+    for keys in direction.along(keys.iter()).filter(|keys| !keys.is_empty()) {
+        for row in direction.along(within(keys)) {
             let Row { key, value, .. } = rows.push_mut(row?);
             bytes += key.len() + value.len();
             if bytes >= max_bytes {

@@ -45,7 +45,7 @@ fn only_a_commit_has_a_record() {
         Commit { record: record.clone(), handler, events, result, sends, effects, findings };
     let [committed, declined] =
         [Ending::Commit(commit), Ending::Decline { reason: "no".repeat(50) }]
-            .map(|ending| encode(&Outcome { ending, calls: Seal(1) }));
+            .map(|ending| encode(&Outcome::new(ending, Seal(1))));
     assert_eq!([written_by(&committed), written_by(&declined)], [Some(&encode(&record)[..]), None]);
     assert_eq!([seal_of(&encode(&record)), seal_of(&[])], [record.seal, Record::seal_of(None)]);
 }

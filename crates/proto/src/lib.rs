@@ -48,6 +48,7 @@ pub mod fault;
 pub mod fence;
 pub mod held_sends;
 pub mod incident;
+pub mod index;
 pub mod json;
 pub mod limits;
 pub mod listing;

@@ -18,6 +18,16 @@ pub const SHARED_STATE_BYTES: usize = 64 << 10;
 pub const SHARED_BYTES: usize = 8 << 20;
 /// What each of those entities counts besides its name and its state.
 pub const SHARED_OVERHEAD_BYTES: usize = 64;
+/// The indexes of one entity type.
+pub const INDEXES: usize = 8;
+/// The fields of one index.
+pub const INDEX_FIELDS: usize = 8;
+/// The values of one entry of an index, together. Each takes up to 4 bytes more than its JSON.
+pub const INDEX_ENTRY_BYTES: usize = 512;
+/// One entity's entries, in all its indexes together.
+pub const INDEX_ENTRIES: usize = 64;
+/// The entries in one page of a lookup.
+pub const LOOKUP_ENTRIES: u32 = 1000;
 /// How deep arrays and objects may nest in any JSON value.
 pub const NESTING: usize = 64;
 /// A decline's reason, a failure's message or an operator's note. Longer messages are cut.

@@ -7,8 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Entity;
 use crate::cursor::Cursor;
-use crate::deletion::TOMBSTONE;
+use crate::deletion::{DELETED, TOMBSTONE};
 use crate::disk::{Row, Table};
+use crate::index::IndexId;
+use crate::index::entries::{Kept, has_id};
 use crate::slots::SlotRange;
 
 /// In an export, this follows the rows by which the cut is checked. No stored row has an empty key.
@@ -44,10 +46,24 @@ impl NamesAsk {
     }
 }
 
-/// The row of [`Table::Names`] that goes with this state row. An absent state and a tombstone have none.
+/// The row of [`Table::Names`] for a deleted entity that has a state. No list of IDs has its length.
+const DELETED_ROW: &[u8] = &[0];
+
+/// The row of [`Table::Names`] that goes with this state row: the IDs of the indexes that it has its
+/// entries in. An absent state and a tombstone have none.
 #[inline]
-pub fn name_row(state: Option<&[u8]>) -> Option<&'static [u8]> {
+pub fn name_row(state: Option<&[u8]>) -> Option<&[u8]> {
     let mut record = Cursor(state?);
     let (_version, schema) = (record.varint(), record.varint());
-    (schema != Some(TOMBSTONE.into())).then_some(&[])
+    match schema {
+        Some(schema) if schema >= DELETED.into() => {
+            (schema != u64::from(TOMBSTONE)).then_some(DELETED_ROW)
+        }
+        _ => Some(Kept::in_row(state?).ids),
+    }
+}
+
+/// Whether the entity with this row of [`Table::Names`] has all the entries that it should in this index.
+pub fn is_indexed(name_row: &[u8], id: Option<IndexId>) -> bool {
+    name_row == DELETED_ROW || id.is_some_and(|id| has_id(name_row, id))
 }

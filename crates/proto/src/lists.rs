@@ -32,6 +32,7 @@ pub enum ListAsk {
     /// The settlement of this effect that a later one has replaced, if any.
     FirstSettlement(EffectKey),
     Names(crate::listing::NamesAsk),
+    Index(Box<crate::index::lookup::IndexAsk>),
 }
 
 /// The answer to the question with this [seal](ListAsk::seal).
@@ -57,7 +58,7 @@ impl ListAsk {
     /// Whether the answer must wait for the parts of atomic calls, as a handler's commit can change it.
     pub fn shows_commits(&self) -> bool {
         match self {
-            Self::Effect(_) => true,
+            Self::Effect(_) | Self::Index(_) => true,
             Self::FirstSettlement(_) => false,
             // The answer itself names the entities whose commits may be on their way.
             Self::Names(_) => false,

@@ -12,7 +12,7 @@ use crate::effect::{Effect, Findings, LookupResult, Ruling};
 use crate::held_sends::HeldSends;
 use crate::request::{Purpose, Record, RecordRef, Subject};
 use crate::tape::Tape;
-use crate::{BuildId, Entity, MachineId, Name, NodeId, Seal, ShardId, Timestamp, codec};
+use crate::{BuildId, Entity, Extras, MachineId, Name, NodeId, Seal, ShardId, Timestamp, codec};
 
 /// All that a copy did. Copies agree if their outcomes have the same [digest](Self::digest).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +20,17 @@ pub struct Outcome {
     pub ending: Ending,
     /// The running digest of every runtime call: its kind, its arguments and its result.
     pub calls: Seal,
+    pub extras: Extras<OutcomeExtra>,
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutcomeExtra {
+    /// The [entries](crate::index::entries) of a commit's state, if its type has indexes.
+    IndexEntries(Bytes),
+}
+
+/// How the extras of an outcome with entries begin.
+const BEFORE_ENTRIES: [u8; 3] = [1, 1, 0];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ending {
@@ -165,6 +175,32 @@ fn put_list(items: &[impl Serialize], out: &mut Vec<u8>) {
 }
 
 impl Outcome {
+    pub fn new(ending: Ending, calls: Seal) -> Self {
+        Self { ending, calls, extras: Extras::default() }
+    }
+
+    /// Appends what follows the ending in the encoding.
+    #[inline]
+    pub fn put_end(calls: Seal, index_entries: &[u8], out: &mut Vec<u8>) {
+        out.put_word(calls.0);
+        if !index_entries.is_empty() {
+            out.extend_from_slice(&BEFORE_ENTRIES);
+            out.put_bytes(index_entries);
+        }
+    }
+
+    /// Reads all of that, and gives the entries.
+    #[inline]
+    pub fn read_end(mut rest: Cursor<'_>) -> Option<&[u8]> {
+        let _calls = rest.word()?;
+        let index_entries = if rest.skip(BEFORE_ENTRIES) { rest.bytes()? } else { &[] };
+        rest.0.is_empty().then_some(index_entries)
+    }
+
+    pub fn index_entries(&self) -> Bytes {
+        self.extras.get(|OutcomeExtra::IndexEntries(it)| Some(it.clone())).unwrap_or_default()
+    }
+
     /// The seal of an encoded outcome, which is what copies attest.
     #[inline]
     pub fn digest(encoded: &[u8]) -> Seal {

@@ -43,11 +43,8 @@ fn a_borrowed_commit_encodes_as_an_owned_one() {
         encoded.extend(9_u64.to_le_bytes());
 
         assert_eq!(Outcome::record(&encoded).unwrap().to_record(), commit.record);
-        assert_eq!(
-            encoded,
-            codec::encode(&Outcome { ending: Ending::Commit(commit), calls: Seal(9) })
-        );
+        assert_eq!(encoded, codec::encode(&Outcome::new(Ending::Commit(commit), Seal(9))));
     }
-    let declined = Outcome { ending: Ending::Decline { reason: "x".repeat(40) }, calls: Seal(9) };
+    let declined = Outcome::new(Ending::Decline { reason: "x".repeat(40) }, Seal(9));
     assert!(Outcome::record(&codec::encode(&declined)).is_none());
 }

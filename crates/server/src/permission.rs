@@ -133,7 +133,8 @@ fn scope_needed(ask: &Ask) -> Scope {
                     | ListAsk::Page { list: List::Interventions | List::Timers, .. }
                     | ListAsk::Effect(_)
                     | ListAsk::FirstSettlement(_)
-                    | ListAsk::Names(_) => Scope::Read,
+                    | ListAsk::Names(_)
+                    | ListAsk::Index(_) => Scope::Read,
                 }
             }
             AdminAsk::Export(..) | AdminAsk::Shard(_, ShardAsk::CatchUp) => Scope::Feed,

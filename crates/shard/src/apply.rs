@@ -20,7 +20,8 @@ use crate::rows::AfterCut;
 use crate::sends::{self, Control, Cursors, Inbox, Outbox, Timers};
 use crate::turns::{CommitLogs, LastCommit, Turns, check_crew};
 use crate::{
-    audit, deletion, fences, history, keys, last_cut, lost_time, policies, reruns, shared, split,
+    audit, deletion, fences, history, indexes, keys, last_cut, lost_time, policies, reruns, shared,
+    split,
 };
 
 /// Decoded copies of the rows that nearly every entry changes. Each entry writes its changes to them
@@ -307,6 +308,7 @@ impl<'e> Parts<'_, 'e> {
             Item::Fence(sealed) => answer(cx, |cx| fences::log(cx, *sealed))?,
             Item::ServedAfter(start) => last_cut::note_served(cx, start)?,
             Item::Shared(step) => shared::step(cx, inbox, outbox, step)?,
+            Item::Index(step) => indexes::step(cx, step)?,
             Item::LastCut(sealed) => answer(cx, |cx| last_cut::apply(cx, *sealed))?,
             Item::List(question) => cx.output.answer(Answer::Listed(question.state(cx.tables)?)),
             Item::Publish(view, seal) => self.view.publish(cx, *view, seal)?,

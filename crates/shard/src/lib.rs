@@ -22,6 +22,7 @@ mod forced_elections;
 mod head;
 pub mod history;
 mod in_place;
+pub mod indexes;
 mod interventions;
 mod keys;
 mod last_cut;

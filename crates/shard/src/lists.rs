@@ -52,6 +52,9 @@ impl ListQuestion {
             ListAsk::Names(ask) => {
                 return tables.names(&ask, self.through.as_ref()).map(AdminAnswer::Names);
             }
+            ListAsk::Index(_) => {
+                return Ok(AdminAnswer::Refused("a lookup in an index has no estimate".into()));
+            }
             ListAsk::FirstSettlement(key) => {
                 let first = |row: EffectRow| row.first_settlement().cloned();
                 let found = tables.get(&key)?.map(first);

@@ -35,7 +35,7 @@ impl Tables {
         let (mut keys, layout) = (ask.keys(), self.layout()?);
         through.inspect(|it| keys.end = after(it).min(keys.end.clone()));
         let is_asked = |key: &[u8]| keys.start <= key && key < keys.end;
-        let rows = self.ordered_rows(Table::Names, std::slice::from_ref(&keys), is_asked)?;
+        let rows = self.rows_within(Table::Names, &keys)?;
         let names = rows.keys().filter_map(|key| str::from_utf8(key).ok());
         let mut own = names.filter(|name| layout.owns_name(name));
         let stored = Vec::from_iter(own.by_ref().take(limit_of(ask)).map(Entity::decoded));
@@ -64,13 +64,17 @@ impl Tables {
     pub fn check_names(&mut self) -> Result<NamesCheck, Damaged> {
         let is_left_out = self.is_left_out()?;
         let term = move |table, key: &[u8], row: &[u8]| {
-            if is_left_out(table, key, row) { 0 } else { Seal::of_bytes(key).0 }
+            if is_left_out(table, key, row) { 0 } else { term_of(key, row) }
         };
         Ok(NamesCheck {
             task: Some(self.store.add_up(&[Table::Names], Arc::new(term))),
             unmatched: 0,
         })
     }
+}
+
+fn term_of(name: &[u8], row: &[u8]) -> u64 {
+    Seal::of_pieces([name, row]).0
 }
 
 /// Compares a store's names with its states. No shard's sum covers them.
@@ -93,8 +97,10 @@ impl NamesCheck {
 
     pub fn add_rows(&mut self, rows: &[Row]) {
         for row in rows {
-            if row.table == Table::State && name_row(Some(&row.value)).is_some() {
-                self.unmatched = self.unmatched.wrapping_sub(Seal::of_bytes(&row.key).0);
+            if row.table == Table::State
+                && let Some(name) = name_row(Some(&row.value))
+            {
+                self.unmatched = self.unmatched.wrapping_sub(term_of(&row.key, name));
             }
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinrun_proto::disk::{
-    Damaged, Key, LogId, RangeRows, Row, RowFn, Scan, Store, StoreFork, Table, rows_in_ranges,
+    Damaged, Key, LogId, RangeRows, Row, RowFn, Scan, Store, StoreFork, Table, Walk, rows_in_ranges,
 };
 use twinrun_proto::effect::Effect;
 use twinrun_proto::fault::Faults;
@@ -163,7 +163,7 @@ pub fn turn(subject: &Subject, input: Seal, ending: Ending) -> Turn {
 }
 
 pub fn turn_by(by: &Attestors, subject: &Subject, input: Seal, ending: Ending) -> Turn {
-    let outcome = codec::encode(&Outcome { ending, calls: Seal(0) });
+    let outcome = codec::encode(&Outcome::new(ending, Seal(0)));
     let execution = Execution::new(by.attempt, by.build, subject, input, &outcome);
     let attestations = execution.attested_by(&by.crew);
     Turn { candidate: candidate(subject), outcome, attestations, request: None }
@@ -207,17 +207,18 @@ impl Store for MemoryStore {
         &mut self,
         table: Table,
         keys: &[Range<Bytes>],
-        max_bytes: usize,
+        walk: Walk,
     ) -> Result<RangeRows, Damaged> {
-        rows_in_ranges(keys, max_bytes, |first| {
+        rows_in_ranges(keys, walk, |keys| {
             let mut rows = self.rows();
             if table == Table::Names {
-                rows.retain(|row| {
-                    row.table == Table::State && name_row(Some(&row.value)).is_some()
-                });
-                rows.iter_mut().for_each(|row| (row.table, row.value) = (table, Bytes::new()));
+                let name_of = |Row { table: of, key, value }| {
+                    let value = name_row(Some(&value)).filter(|_| of == Table::State)?;
+                    Some(Row { table, key, value: Bytes::copy_from_slice(value) })
+                };
+                rows = rows.into_iter().filter_map(name_of).collect();
             }
-            rows.retain(|row| row.table == table && row.key >= first);
+            rows.retain(|row| row.table == table && keys.contains(&row.key));
             rows.into_iter().map(Ok)
         })
     }

@@ -30,7 +30,7 @@ use crate::output::{AnyStatement, Offspring, SendNote};
 use crate::rows::{DelegationKey, KeyRow, decode};
 use crate::sends::{Inbox, Outbox, Received, Timers, refusal, sends_of, timers};
 use crate::tables::State;
-use crate::{deletion, history, shared};
+use crate::{deletion, history, indexes, shared};
 
 /// Ends invocations. A send's leaves the inbox, and any of them may post sends.
 pub struct Turns<'a, 'e> {
@@ -211,6 +211,13 @@ impl<'e> Turns<'_, 'e> {
             deletion::begin(self.cx, self.outbox, of, commit, &mut state.links)?;
         }
         logs.history.append(self.cx, subject.entity.name, cause, commit, &mut state.links)?;
+        indexes::note_write(
+            self.cx,
+            subject.entity.name,
+            state,
+            commit.record,
+            commit.index_entries,
+        )?;
         self.cx.tables.replace_state(subject.entity, state, commit.encoded_record);
 
         let sends = &mut self.post_sends(&mut logs.timers, admitted, cause, commit)?;

@@ -1,7 +1,8 @@
-//! One entity type in two builds of one schema. The second adds a note, which the first carries along.
+//! One entity type in two builds of one schema. The second adds a note, which the first carries along,
+//! and an index.
 
 use serde::{Deserialize, Serialize};
-use twinrun_sdk::{App, Context, Key, Outcome, Result, State};
+use twinrun_sdk::{App, Context, Index, Key, Outcome, Result, State};
 
 use crate::notice::Notice;
 
@@ -26,6 +27,7 @@ pub struct NotedTill {
 impl State for NotedTill {
     const TYPE: &'static str = "till";
     const CARRIED: &'static [&'static str] = &["note"];
+    const INDEXES: &'static [Index<'static>] = &[Index::new("by_balance", &["balance"])];
 }
 
 /// A reference and a text.

@@ -1,7 +1,7 @@
 //! Handlers of the type `person`, which put a text in every place from which a deletion must take it.
 
 use serde::{Deserialize, Serialize};
-use twinrun_sdk::{App, Context, Error, Result, State};
+use twinrun_sdk::{App, Context, Error, Index, Result, State};
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Person {
@@ -10,6 +10,7 @@ struct Person {
 
 impl State for Person {
     const TYPE: &'static str = "person";
+    const INDEXES: &'static [Index<'static>] = &[Index::new("by_address", &["address"])];
 }
 
 async fn register(cx: Context<Person>, address: String) -> Result<String> {

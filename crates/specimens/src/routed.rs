@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinrun_ledger::BankPayout;
-use twinrun_sdk::{App, Bounced, Context, Error, Finding, Outcome, Result, State, TimerId};
+use twinrun_sdk::{App, Bounced, Context, Error, Finding, Index, Outcome, Result, State, TimerId};
 
 const SOON: Duration = Duration::from_millis(1);
 
@@ -40,6 +40,7 @@ struct Pouch {
 
 impl State for Pouch {
     const TYPE: &'static str = "pouch";
+    const INDEXES: &'static [Index<'static>] = &[Index::new("by_coin", &["coins.name"])];
 }
 
 /// Makes the coin's next hop. A hop to another pouch adds a `-` to the key.

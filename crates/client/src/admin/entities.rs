@@ -2,22 +2,19 @@
 //!
 //! The cursor is the last name that was listed. It names no shard and no keeper, so it outlasts both.
 
-use std::time::Duration;
-
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
-use twinrun_proto::admin::{AdminAnswer, ShardAsk};
+use twinrun_proto::Entity;
+use twinrun_proto::admin::AdminAnswer;
 use twinrun_proto::listing::{Names, NamesAsk};
 use twinrun_proto::lists::ListAsk;
 use twinrun_proto::names::{check_identifier, check_key};
 use twinrun_proto::request::Record;
-use twinrun_proto::{Entity, ShardId};
+use twinrun_proto::slots::SlotRange;
 
 use super::Admin;
-use super::paging::{PAGE_TIME, check_limit_within, parse_cursor, show_cursor};
-use super::shards::SPLITTING;
-use crate::error::unexpected;
+use super::all_slots::{OfSlots, Parts, share_of};
+use super::paging::{check_limit_within, parse_cursor, show_cursor};
 use crate::{Client, Error};
 
 /// The most names in one page. Each page costs a round trip to every shard, and a name is small.
@@ -41,6 +38,16 @@ impl Cursor {
         // Up to release 0.6, it began with the number of its listing.
         let numbered = |(_, prefix, after): (u64, _, _)| Self { prefix, after };
         parse_cursor(text).or_else(|_| parse_cursor(text).map(numbered))
+    }
+}
+
+impl OfSlots for Names {
+    fn of(answer: AdminAnswer) -> Result<Self, Box<AdminAnswer>> {
+        if let AdminAnswer::Names(it) = answer { Ok(it) } else { Err(answer.into()) }
+    }
+
+    fn owned(&self) -> Option<SlotRange> {
+        self.owned
     }
 }
 
@@ -76,7 +83,12 @@ impl Client {
 
 impl Admin {
     async fn entity_page(&self, at: Cursor, limit: u32) -> Result<EntityPage, Error> {
-        let Some(parts) = self.names_of_all_slots(&at, limit).await? else {
+        let (prefix, after) = (&at.prefix, &at.after);
+        let ask = |view: &_| {
+            let limit = share_of(limit, view);
+            ListAsk::Names(NamesAsk { prefix: prefix.clone(), after: after.clone(), limit })
+        };
+        let Some(Parts { by_shard: parts, .. }) = self.ask_all_slots::<Names>(ask).await? else {
             return Ok(EntityPage { entities: Vec::new(), next: Some(show_cursor(&at)) });
         };
         // Beyond the last name of a shard that has more, one of its names could be missing.
@@ -101,51 +113,5 @@ impl Admin {
         let last = if is_cut { entities.last().map(Entity::as_str) } else { end };
         let next = last.map(|last| show_cursor(&Cursor { after: last.into(), ..at }));
         Ok(EntityPage { entities, next })
-    }
-
-    /// `None` if a shard has yet to get its slots.
-    async fn names_of_all_slots(
-        &self,
-        at: &Cursor,
-        limit: u32,
-    ) -> Result<Option<Vec<Names>>, Error> {
-        let began = Instant::now();
-        loop {
-            let view = self.client.view();
-            // Names are spread by hash, so a little over its share from each shard nearly fills a page.
-            let share = limit.div_ceil(view.slots.count().into());
-            let ask = NamesAsk {
-                prefix: at.prefix.clone(),
-                after: at.after.clone(),
-                limit: limit.min(share + share / 4 + 16),
-            };
-            let asked = view.slots.shards().map(|shard| self.names_of(shard, ask.clone()));
-            let Some(parts) = Option::<Vec<_>>::from_iter(try_join_all(asked).await?) else {
-                return Ok(None);
-            };
-            let short = view.slots.shards().zip(&parts).position(|(shard, part)| {
-                part.owned.map(|it| it.last) < view.slots.range_of(shard).map(|it| it.last)
-            });
-            let Some(short) = short else { return Ok(Some(parts)) };
-            if began.elapsed() > self.client.patience().wait {
-                return Err(Error::Unavailable(SPLITTING.into()));
-            }
-            self.view_with_splits(ShardId(short as u16), parts[short].owned).await?;
-        }
-    }
-
-    async fn names_of(&self, shard: ShardId, ask: NamesAsk) -> Result<Option<Names>, Error> {
-        let began = Instant::now();
-        loop {
-            let answer = self.ask_shard(shard, ShardAsk::List(ListAsk::Names(ask.clone()))).await?;
-            let AdminAnswer::Names(names) = answer else { return Err(unexpected(&answer)) };
-            match names.owned {
-                Some(_) => return Ok(Some(names)),
-                _ if began.elapsed() > PAGE_TIME.min(self.client.patience().wait / 2) => {
-                    return Ok(None);
-                }
-                _ => sleep(Duration::from_millis(1).max(began.elapsed() / 8)).await,
-            }
-        }
     }
 }

@@ -1,6 +1,7 @@
 //! An operator's commands, with their paging and fan-out. The HTTP API and the command line both
 //! use these, and what they return serializes to the JSON that both show.
 
+mod all_slots;
 mod archive;
 mod audit;
 mod builds;
@@ -19,6 +20,7 @@ mod feed_exported;
 mod feed_progress;
 mod handover;
 mod history;
+mod indexes;
 #[cfg(test)]
 mod known_issues;
 mod links;

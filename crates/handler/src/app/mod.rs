@@ -15,6 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinrun_proto::catalog::{Catalog, Signature};
 use twinrun_proto::deletion::DELETED;
+use twinrun_proto::index::{Definition, REWRITE};
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::outcome::Ending;
 use twinrun_proto::{BuildId, Name};
@@ -25,7 +26,7 @@ use crate::invocation::registry::{EntityType, Registry};
 use crate::lossless::{Upgrade, Upgrades};
 use crate::outside::{Effect, Outcome, TypeOfEffect};
 use crate::runtime::state_type::{check_carried_names, check_storable};
-use crate::runtime::{Bounced, Invoker, NamedHandler, Runtime, StateType};
+use crate::runtime::{Bounced, Invoker, NamedHandler, Runtime, StateType, indexes};
 use crate::schemas::Schemas;
 use crate::state::{State, TypeOfState};
 
@@ -183,6 +184,10 @@ impl App {
         self.0.upgrades()
     }
 
+    pub(crate) fn index(&self, kind: &str, name: &str) -> Option<&Definition> {
+        self.0.types.get(kind)?.indexes.iter().find(|it| it.name == name)
+    }
+
     pub(crate) fn into_registry(self) -> Arc<Registry> {
         self.0
     }
@@ -204,6 +209,8 @@ impl App {
         valid.unwrap_or_else(|error| panic!("cannot register {kind}/{name}: {error}"));
         check_carried_names(of)
             .unwrap_or_else(|why| panic!("cannot register {kind}: in State::CARRIED, {why}"));
+        indexes::check_definitions(of)
+            .unwrap_or_else(|why| panic!("cannot register {kind}: {why}"));
 
         let (registry, state, checked) =
             (Arc::make_mut(&mut self.0), TypeId::of::<T>(), of.clone());
@@ -213,7 +220,8 @@ impl App {
             check_state: Arc::new(move |schema, stored, upgrades| {
                 check_storable(&checked, schema, stored, upgrades)
             }),
-            handlers: HashMap::default(),
+            indexes: of.indexes().map(|it| it.to_definition()).collect(),
+            handlers: HashMap::from_iter([(REWRITE.into(), indexes::rewriting(of.clone()).entry)]),
         });
         let is_same = (entity_type.state, entity_type.schema) == (state, schema);
         assert!(is_same, "two state types are both called {kind}");
@@ -268,6 +276,7 @@ impl App {
         let handler_names = self.0.types.iter().flat_map(|(kind, entity_type)| {
             entity_type.handlers.keys().map(move |name| format!("{kind}/{name}").as_str().into())
         });
+        let indexed = self.0.types.iter().filter(|(_, it)| !it.indexes.is_empty());
         Catalog {
             build,
             entity_types,
@@ -276,6 +285,7 @@ impl App {
             handler_names: handler_names.collect(),
             services,
             state_schemas: self.state_schemas(),
+            indexes: indexed.map(|(kind, it)| ((**kind).into(), it.indexes.clone())).collect(),
         }
     }
 }

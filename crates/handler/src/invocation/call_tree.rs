@@ -116,10 +116,10 @@ impl CallTree {
             Some(unlogged) => return unlogged,
         };
         let outcome: Bytes = match rejection {
-            None => [commit, &calls.0.to_le_bytes()].concat().into(),
+            None => Bytes::copy_from_slice(commit),
             Some(ending) => {
                 self.parts.clear();
-                codec::encode(&Outcome { ending, calls })
+                codec::encode(&Outcome::new(ending, calls))
             }
         };
         let own = Part { subject: subject.clone(), outcome };
@@ -134,7 +134,7 @@ impl CallTree {
             && let Some(passed) = shared.limit_passed_by(shared.growth_by_call(&joint))
         {
             (joint.written, joint.parts) = (None, Vec::new());
-            joint.own.outcome = codec::encode(&Outcome { ending: fail(passed), calls });
+            joint.own.outcome = codec::encode(&Outcome::new(fail(passed), calls));
         }
         Ending::Joint(Box::new(joint))
     }

@@ -114,6 +114,7 @@ impl Invocation {
     }
 
     fn conclude_tree(&self, tree: &SharedTree, ended: Ended) -> Box<Ending> {
+        self.writes.borrow_mut().end_outcome(self.calls.digest());
         let (Step { request, tape, .. }, commit) = (&self.step, &self.writes.borrow().outcome);
         let mut tree = tree.borrow_mut();
         let ended = match ended {
@@ -171,9 +172,8 @@ impl Invocation {
         // The callee may be the entity whose run this is.
         self.writes.borrow_mut().cancels_timer |= callee.writes.borrow().cancels_timer;
         self.writes.borrow_mut().shared.is_outdated |= callee.writes.borrow().shared.is_outdated;
-        let mut outcome = std::mem::take(&mut callee.writes.borrow_mut().outcome);
-        outcome.extend_from_slice(&callee.calls.digest().0.to_le_bytes());
-        let outcome = Bytes::from(outcome);
+        callee.writes.borrow_mut().end_outcome(callee.calls.digest());
+        let outcome = Bytes::from(std::mem::take(&mut callee.writes.borrow_mut().outcome));
         let result = outcome.slice_ref(Outcome::result(&outcome).expect("it is a commit"));
         self.amend(Seal::of_bytes(&outcome), || format!("returned {}", text(&result)));
         tree.parts.push(Part { subject: callee.step.request.subject.clone(), outcome });

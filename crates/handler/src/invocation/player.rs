@@ -407,13 +407,14 @@ impl Player {
 
     fn encode_outcome(&self, ended: &Ended) {
         let Invocation { calls, writes, .. } = &*self.invocation;
-        let outcome = &mut writes.borrow_mut().outcome;
+        let writes = &mut *writes.borrow_mut();
         if let Err(ending) = ended {
             calls.note(|| describe(ending));
-            outcome.clear();
-            codec::encode_into(ending, outcome);
+            writes.outcome.clear();
+            writes.index_entries.clear();
+            codec::encode_into(ending, &mut writes.outcome);
         }
-        outcome.extend_from_slice(&calls.digest().0.to_le_bytes());
+        writes.end_outcome(calls.digest());
     }
 
     /// Drops the handler's tasks, and cancels what they wait for.

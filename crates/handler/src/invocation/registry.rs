@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use futures_util::future::LocalBoxFuture;
+use twinrun_proto::index::Definition;
 use twinrun_proto::limits::BODY_BYTES;
 use twinrun_proto::outcome::{Ending, Refusal};
 use twinrun_proto::request::{Purpose, Record, Request, Subject};
@@ -34,6 +35,7 @@ pub(crate) struct EntityType {
     pub state: TypeId,
     pub schema: u32,
     pub check_state: Arc<CheckState>,
+    pub indexes: Vec<Definition>,
     pub handlers: HashMap<Box<str>, Entry>,
 }
 
@@ -62,6 +64,7 @@ pub enum Invoker {
     Query,
     Posting,
     Deletion,
+    Rewrite,
 }
 
 /// Fails unless a handler can read all of the JSON that is stored for it.
@@ -169,6 +172,7 @@ impl Invoker {
             Self::Query => "query",
             Self::Posting => "posting",
             Self::Deletion => "deletion",
+            Self::Rewrite => "rewrite",
         }
     }
 }
@@ -195,7 +199,7 @@ impl Entry {
     fn accepts(&self, subject: &Subject) -> bool {
         match subject.purpose() {
             None if subject.is_query() => self.invoker == Invoker::Query,
-            None => self.public || self.invoker == Invoker::Deletion,
+            None => self.public || matches!(self.invoker, Invoker::Deletion | Invoker::Rewrite),
             // No handler can name a deletion handler, so only a restore makes such a send.
             Some(Purpose::Plain) if self.invoker == Invoker::Deletion => true,
             Some(Purpose::Plain | Purpose::Bouncing | Purpose::Timer(_)) => {

@@ -1,11 +1,12 @@
 //! The writes that are held until every copy has asked for them.
 
 use serde::Serialize;
+use twinrun_proto::Seal;
 use twinrun_proto::effect::{Effect, Findings};
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::held_sends::HeldSends;
 use twinrun_proto::limits::{EVENT_BYTES, OUTCOME_BYTES, SENDS};
-use twinrun_proto::outcome::CommitRef;
+use twinrun_proto::outcome::{CommitRef, Outcome};
 use twinrun_proto::request::RecordRef;
 
 use super::{Invocation, text};
@@ -28,6 +29,8 @@ pub(crate) struct Writes {
     pub(super) shared: super::shared::Use,
     /// A JSON array that lacks its closing bracket, or nothing.
     events: Vec<u8>,
+    /// Those of the state that it commits.
+    pub index_entries: Vec<u8>,
     pub ordinals: u16,
     held: usize,
     held_bytes: usize,
@@ -57,6 +60,7 @@ impl Writes {
             cancels_timer,
             shared,
             events,
+            index_entries,
             ordinals,
             held,
             held_bytes,
@@ -73,8 +77,15 @@ impl Writes {
         empty(refused);
         empty(settled);
         empty(events);
+        empty(index_entries);
         empty(scratch);
         empty(outcome);
+    }
+
+    /// Makes the encoding of an ending that of its whole outcome.
+    #[inline]
+    pub(super) fn end_outcome(&mut self, calls: Seal) {
+        Outcome::put_end(calls, &self.index_entries, &mut self.outcome);
     }
 
     /// The shard keeps an effect open if the commit reflects only that its outcome is unknown.
@@ -145,6 +156,7 @@ impl Invocation {
             findings,
             after_effect,
             events,
+            index_entries,
             held,
             held_bytes,
             outcome,
@@ -153,7 +165,7 @@ impl Invocation {
         if !events.is_empty() {
             events.push(b']');
         }
-        let total = *held_bytes + events.len() + value.len() + result.len();
+        let total = *held_bytes + events.len() + value.len() + index_entries.len() + result.len();
         self.limit("what the handler writes", total, OUTCOME_BYTES);
 
         let late = || after_effect.then(|| self.chance(FaultKind::FlipLate)).flatten();

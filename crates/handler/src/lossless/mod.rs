@@ -13,7 +13,7 @@ mod containment;
 mod fingerprint;
 mod model;
 mod names;
-mod parts;
+pub(crate) mod parts;
 mod tree;
 mod unsorted;
 mod unwritten;

@@ -6,16 +6,17 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use serde_json::Number;
 use serde_json::value::RawValue;
+use twinrun_proto::json::Decimal;
 
 use super::Loss;
 
 /// A key of an object. It is a slice of the object's text, unless it has an escape.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-pub(super) struct Key<'a>(#[serde(borrow)] pub Cow<'a, str>);
+pub(crate) struct Key<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
-pub(super) type Members<'a> = BTreeMap<Key<'a>, &'a RawValue>;
+pub(crate) type Members<'a> = BTreeMap<Key<'a>, &'a RawValue>;
 
-pub(super) enum Parts<'a> {
+pub(crate) enum Parts<'a> {
     Object(Members<'a>),
     Array(Vec<&'a RawValue>),
     Scalar,
@@ -39,25 +40,9 @@ fn is_integer(text: &str) -> bool {
     is_number(text) && !text.contains(['.', 'e', 'E'])
 }
 
-/// Whether two spellings, such as `5` and `5.0`, are exactly one number. No float is made of them,
-/// as two amounts may share the nearest one.
+/// Whether two spellings, such as `5` and `5.0`, are exactly one number.
 pub(super) fn is_same_number(a: &str, b: &str) -> bool {
-    is_number(a) && is_number(b) && decimal(a).is_some_and(|a| Some(a) == decimal(b))
-}
-
-/// A JSON number's sign with its significant digits, and the power of ten of the last.
-fn decimal(text: &str) -> Option<(String, i128)> {
-    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
-    let (sign, mantissa) = mantissa.split_at(usize::from(mantissa.starts_with('-')));
-    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
-    let digits = [whole, fraction].concat();
-    let digits = digits.trim_end_matches('0');
-    let power =
-        i128::from(exponent.parse::<i64>().ok()?) + whole.len() as i128 - digits.len() as i128;
-    Some(match digits.trim_start_matches('0') {
-        "" => Default::default(),
-        significant => ([sign, significant].concat(), power),
-    })
+    Decimal::of(a).is_some_and(|a| Some(a) == Decimal::of(b))
 }
 
 /// The first number in this text that a `serde_json::Value` would round, or turn into a float.

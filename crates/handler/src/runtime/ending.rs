@@ -9,7 +9,7 @@ use twinrun_proto::deletion::{self, DELETED, NO_STATE, TOMBSTONE};
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::limits::{BODY_BYTES, STATE_BYTES};
 use twinrun_proto::outcome::Ending;
-use twinrun_proto::request::Purpose;
+use twinrun_proto::request::{Purpose, Record};
 
 use super::state::StateSlot;
 use super::state_type::{StateType, check_storable, is_text_of_default, with_carried_fields};
@@ -116,6 +116,12 @@ impl Runtime {
                 || self.stored_state().is_some_and(|(_, it)| carried::is_marked(it))
             {
                 self.add_carried_fields(of, out, start);
+            }
+            // A deleted entity has no entries, whatever a late posting leaves in it.
+            if of.indexes().next().is_some()
+                && !self.0.record.as_ref().is_some_and(Record::is_deleted)
+            {
+                self.derive_entries(of, &out[start..]);
             }
         });
         let Err(unwinding) = catch_unwind(encoding) else { return };

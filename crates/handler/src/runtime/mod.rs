@@ -12,6 +12,7 @@ mod effect_lookup;
 mod effect_type;
 mod ending;
 mod handler;
+pub(crate) mod indexes;
 mod input;
 mod json_text;
 mod random;

@@ -2,10 +2,11 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use twinrun_proto::index::Index;
 use twinrun_proto::json;
 use twinrun_proto::limits::STATE_BYTES;
 
-use super::Stored;
+use super::{Stored, indexes};
 use crate::error::{Error, Result, panic_text};
 use crate::lossless::carried::{self, Fields};
 use crate::lossless::{self, Loss, Upgrades};
@@ -19,6 +20,9 @@ pub trait StateType: Clone + Send + Sync + 'static {
     fn schema(&self) -> u32;
     fn is_shared(&self) -> bool;
     fn carried(&self) -> &[Self::FieldName];
+    fn indexes(&self) -> impl Iterator<Item = Index<'_, Self::FieldName>> {
+        std::iter::empty()
+    }
     /// The names and aliases of its top-level fields, or `None` unless it is an object of fixed fields.
     fn fields(&self) -> Option<&[Self::FieldName]>;
     fn default(&self) -> Self::Value;
@@ -113,7 +117,9 @@ pub(crate) fn check_storable(
         let text = json::encode(&state)?;
         lossless::check_stored(&state, &text)?;
         let carrying = with_carried_fields(of, &text, Some((schema, stored))).transpose()?;
-        Ok(carrying.map_or(text.len(), |text| text.len()))
+        let text = carrying.as_deref().unwrap_or(&text);
+        indexes::derive(of, text, &mut Vec::new())?;
+        Ok(text.len())
     };
     let why = match bytes_to_store() {
         Err(loss) => loss.to_string(),

@@ -28,15 +28,20 @@ impl TestKit {
     /// Commits the callees' parts, and gives the caller's own ending.
     pub(super) fn commit_callees(&mut self, Joint { parts, own, .. }: Joint) -> Ending {
         for part in &parts {
-            let Ending::Commit(commit) = ending_of(part) else {
+            let Ending::Commit(commit) = self.open(part) else {
                 unreachable!("only the calls that commit are parts");
             };
             self.commit(&part.subject, commit, &[]);
         }
-        ending_of(&own)
+        self.open(&own)
     }
-}
 
-fn ending_of(part: &Part) -> Ending {
-    codec::decode::<Outcome>(&part.outcome).expect("an engine made it").ending
+    /// Keeps a part's index entries, and gives its ending.
+    fn open(&mut self, part: &Part) -> Ending {
+        let outcome: Outcome = codec::decode(&part.outcome).expect("an engine made it");
+        if let Ending::Commit(commit) = &outcome.ending {
+            self.keep_entries(&part.subject.entity, &commit.record, &outcome.index_entries());
+        }
+        outcome.ending
+    }
 }

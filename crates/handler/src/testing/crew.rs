@@ -41,7 +41,8 @@ pub(super) struct Crew {
 }
 
 pub(super) enum Attempted {
-    Agreed(Ending),
+    /// With the index entries of a commit.
+    Agreed(Ending, bytes::Bytes),
     /// The handler has called entities whose states were not on this tape.
     Borrows(Wanted, Tape),
     /// An injected fault spoiled it.
@@ -102,7 +103,7 @@ impl Crew {
         fakes: &LookUp,
     ) -> Attempted {
         let attempted = self.dispatch(step.clone(), record, fakes);
-        if !matches!(attempted, Attempted::Agreed(Ending::NeedsPrelude)) {
+        if !matches!(attempted, Attempted::Agreed(Ending::NeedsPrelude, _)) {
             return attempted;
         }
         let attempt = self.next_attempt();
@@ -148,7 +149,8 @@ impl Crew {
             _ => unreachable!("a dispatch is answered with reports"),
         });
         let outcomes: Vec<_> = (0..).map(NodeId).zip(outcomes).collect();
-        let Outcome { ending, .. } = codec::decode(outcomes[LEAD].1).expect("an engine made it");
+        let outcome: Outcome = codec::decode(outcomes[LEAD].1).expect("an engine made it");
+        let (entries, ending) = (outcome.index_entries(), outcome.ending);
         let difference = match (Difference::of_outcomes(&outcomes), ending) {
             (Some(difference), _) => difference,
             (None, Ending::BadInput { .. }) => return Attempted::Diverged,
@@ -157,7 +159,7 @@ impl Crew {
                 values: vec![(lead, made)],
             },
             (None, Ending::Borrow(wanted)) => return Attempted::Borrows(*wanted, step.tape),
-            (None, ending) => return Attempted::Agreed(ending),
+            (None, ending) => return Attempted::Agreed(ending, entries),
         };
 
         step.tape.events.extend(events);

@@ -136,7 +136,7 @@ impl TestKit {
             let step = Step { request: request.clone(), tape, resumed: logged.is_some() };
             let record = self.records.get(&request.subject.entity);
             match self.crew.attempt(step, record, &self.shared, &mut self.fakes) {
-                Attempted::Agreed(Ending::Suspend { effect, call, asked, mut tape, ruling }) => {
+                Attempted::Agreed(Ending::Suspend { effect, call, asked, mut tape, ruling }, _) => {
                     let observed = match (ruling, inline.last()) {
                         (Some(ruling), Some(&key)) => {
                             self.keep_waiting(key, ruling, inline.len() == 1)
@@ -156,6 +156,7 @@ impl TestKit {
                 }
                 Attempted::Agreed(
                     Ending::Retry { .. } | Ending::LaterSchema { .. } | Ending::Refuse { .. },
+                    _,
                 ) if logged.is_some() => {
                     if logged
                         .as_ref()
@@ -169,9 +170,14 @@ impl TestKit {
                     }
                     self.crew.clock = self.now() + RESUME_PAUSE;
                 }
-                Attempted::Agreed(Ending::AwaitsShared { kind }) => self.share_type(kind),
+                Attempted::Agreed(Ending::AwaitsShared { kind }, _) => self.share_type(kind),
                 Attempted::Borrows(wanted, tape) => lent = Some(self.lend(wanted, tape)?),
-                Attempted::Agreed(ending) => return Ok(ending),
+                Attempted::Agreed(ending, entries) => {
+                    if let Ending::Commit(commit) = &ending {
+                        self.keep_entries(&request.subject.entity, &commit.record, &entries);
+                    }
+                    return Ok(ending);
+                }
                 Attempted::Diverged => {
                     self.divergences += 1;
                     retries.next().ok_or(Rejection::Diverged)?;

@@ -9,6 +9,7 @@ mod crew;
 mod direct_sends;
 mod effects;
 mod fakes;
+mod indexes;
 mod invoke;
 mod shared;
 
@@ -26,6 +27,7 @@ use serde::Serialize;
 pub use serde_json::{Value, json};
 use twinrun_proto::effect::EffectKey;
 pub use twinrun_proto::fault::{Fault, FaultKind};
+pub use twinrun_proto::index::lookup::{IndexEntry, IndexLookup, IndexPage};
 use twinrun_proto::json::encode;
 use twinrun_proto::request::{Origin, Purpose, Record, Request};
 use twinrun_proto::shared::SharedTable;
@@ -89,6 +91,8 @@ pub struct TestKit {
     app: App,
     rng: ChaCha8Rng,
     records: BTreeMap<Entity, Record>,
+    /// As in a state row.
+    kept_entries: BTreeMap<Entity, Vec<u8>>,
     shared: SharedTable,
     events: BTreeMap<Entity, Vec<Value>>,
     /// What is still to happen, by its time and then by its order of arrival.
@@ -124,6 +128,7 @@ impl TestKit {
             app,
             rng: ChaCha8Rng::seed_from_u64(seed),
             records: BTreeMap::new(),
+            kept_entries: BTreeMap::new(),
             shared: SharedTable::default(),
             events: BTreeMap::new(),
             agenda: BTreeMap::new(),
@@ -249,7 +254,7 @@ impl TestKit {
         self.agenda.values().filter(is_its_timer).count()
     }
 
-    /// Stores state as a build with this schema would have, to test a migration.
+    /// Stores state as a build with this schema would have, to test a migration. It gets no index entries.
     pub fn store<S: State>(&mut self, key: &str, schema: u32, state: impl Serialize) {
         let entity = entity_of::<S>(key);
         let version = self.records.get(&entity).map_or(1, |record| record.version + 1);
@@ -260,6 +265,7 @@ impl TestKit {
             value = marked.expect("the state is an object").into();
         }
         let record = Record::new(&entity, version, schema, self.now(), value);
+        self.keep_entries(&entity, &record, &[]);
         self.put_record(entity, record);
     }
 

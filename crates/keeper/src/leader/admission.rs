@@ -420,8 +420,11 @@ fn check(request: &EncodedRequest) -> Result<(), Box<Reply>> {
     }
     (request.idempotency_key().map_or(Ok(()), |key| names::check_key("idempotency key", key)))
         .and_then(|()| {
-            names::check_identifier("handler", request.handler())
-                .or_else(|bad| request.is_deletion().then_some(()).ok_or(bad))
+            names::check_identifier("handler", request.handler()).or_else(|bad| {
+                (request.is_deletion() || request.handler() == twinrun_proto::index::REWRITE)
+                    .then_some(())
+                    .ok_or(bad)
+            })
         })
         .map_err(|error| bad(error.to_string()))?;
     if request.trace().is_some_and(|trace| trace.len() > limits::TRACE_BYTES) {

@@ -34,6 +34,9 @@ pub fn handle(
     effects: &Effects,
     background: &mut Background,
 ) -> Result<(), Damaged> {
+    if let ShardAsk::List(ListAsk::Index(ask)) = ask {
+        return background.index_readers.add(cx, asker, *ask, nonce);
+    }
     match background.range_readers.hold(cx, Question { asker, ask, nonce })? {
         Some(question) => answer(cx, question, None, effects, background),
         None => Ok(()),
@@ -53,7 +56,7 @@ pub fn poll(
         let through = cx.tables.last_fetched(&fetch);
         answer(cx, question, through, effects, background)?;
     }
-    Ok(())
+    background.index_readers.poll(cx)
 }
 
 /// It looks at no name or timer whose key comes after `through`.

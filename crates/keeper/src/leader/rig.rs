@@ -6,7 +6,7 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use twinrun_proto::disk::{Damaged, Key, RangeRows, Row, Scan, Store, StoreFork, Table};
+use twinrun_proto::disk::{Damaged, Key, RangeRows, Row, Scan, Store, StoreFork, Table, Walk};
 use twinrun_proto::fault::Faults;
 use twinrun_proto::proof::Conclusion;
 use twinrun_proto::version::Versions;
@@ -90,7 +90,7 @@ impl Store for Book {
         Ok(rows.map(|(key, value)| Row { table: Table::Metadata, key, value }).collect())
     }
 
-    fn ranges(&mut self, _: Table, _: &[Range<Bytes>], _: usize) -> Result<RangeRows, Damaged> {
+    fn ranges(&mut self, _: Table, _: &[Range<Bytes>], _: Walk) -> Result<RangeRows, Damaged> {
         Ok(RangeRows::default())
     }
 

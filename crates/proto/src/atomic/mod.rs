@@ -220,7 +220,7 @@ mod tests {
 
     fn encode(written: Option<Record>, parts: Vec<Part>, own: Part) -> Bytes {
         let joint = Box::new(Joint { written, read: Vec::new(), parts, own });
-        codec::encode(&Outcome { ending: Ending::Joint(joint), calls: Seal(0) })
+        codec::encode(&Outcome::new(Ending::Joint(joint), Seal(0)))
     }
 
     #[test]

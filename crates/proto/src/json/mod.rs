@@ -3,6 +3,7 @@
 //! Canonical text has no white space, sorted and distinct keys, and the shortest escapes. Numbers
 //! keep their digits, so that none loses precision.
 
+mod decimal;
 mod decode;
 mod digits;
 mod read;
@@ -15,6 +16,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::IgnoredAny;
 
+pub use self::decimal::Decimal;
 pub use self::decode::{decode, decode_seed, decode_with};
 use self::rewrite::Order;
 use self::write::{BufferedLists, Writer};

@@ -67,7 +67,7 @@ fn deposit(rig: &mut Rig, to: &str, key: &str) -> Item {
 }
 
 fn part(subject: Subject, ending: Ending) -> Part {
-    Part { subject, outcome: codec::encode(&Outcome { ending, calls: Seal(0) }) }
+    Part { subject, outcome: codec::encode(&Outcome::new(ending, Seal(0))) }
 }
 
 fn written(rig: &Rig, entity: &str, version: u64) -> Commit {

@@ -16,6 +16,7 @@ use super::{await_erasure, begin};
 use crate::context::Context;
 use crate::history::Writer;
 use crate::in_place::CommitRef;
+use crate::indexes;
 use crate::rows::{Closure, ClosureKey, InterventionKey, Layout, LoanKey};
 use crate::sends::{Control, Outbox};
 use crate::tables::Tables;
@@ -66,6 +67,7 @@ fn close_with_state(
     if schema & DELETED == 0 {
         state.links.clear();
     }
+    indexes::erase_entries(cx, entity.as_str(), &mut state);
     cx.tables.replace_state(located, &mut state, &codec::encode(&closed));
     crate::shared::review(cx, outbox, entity)?;
 
@@ -86,8 +88,7 @@ fn write_tombstone(
     let (events, result, sends, effects, findings) = Default::default();
     let commit =
         Commit { record, handler: HANDLER.into(), events, result, sends, effects, findings };
-    let outcome =
-        codec::encode(&Outcome { ending: Ending::Commit(commit), calls: Seal::default() });
+    let outcome = codec::encode(&Outcome::new(Ending::Commit(commit), Seal::default()));
     let arena = bumpalo::Bump::new();
     let commit = CommitRef::of(&outcome, &arena).expect("it was just encoded");
 
@@ -95,6 +96,7 @@ fn write_tombstone(
     let mut state = cx.tables.state(located)?;
     begin(cx, outbox, (entity.clone(), None), &commit, &mut state.links)?;
     history.append(cx, entity.as_str(), None, &commit, &mut state.links)?;
+    indexes::erase_entries(cx, entity.as_str(), &mut state);
     cx.tables.replace_state(located, &mut state, commit.encoded_record);
     Ok(())
 }

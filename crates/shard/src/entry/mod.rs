@@ -3,6 +3,7 @@
 mod atomic;
 mod distant;
 mod erasure;
+mod index;
 mod list;
 mod named_handler;
 pub(crate) mod packing;
@@ -30,6 +31,7 @@ use twinrun_proto::{BuildId, Entity, InvocationId, Name, Seal, TimelineId, Times
 pub use self::atomic::Atomic;
 pub use self::distant::DistantStep;
 pub use self::erasure::Erasure;
+pub use self::index::{IndexCheck, IndexQuestion, IndexStep};
 pub use self::list::ListQuestion;
 pub use self::named_handler::NamedHandler;
 pub use self::packing::Unpacked;
@@ -182,6 +184,7 @@ pub enum Item {
     ServedAfter(Seal),
     Distant(DistantStep),
     Shared(SharedStep),
+    Index(IndexStep),
 }
 
 /// The items by which history leaves a shard.

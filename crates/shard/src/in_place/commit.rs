@@ -12,7 +12,7 @@ use twinrun_proto::codec;
 use twinrun_proto::commits::Cause;
 use twinrun_proto::effect::{Effect, Findings};
 use twinrun_proto::outcome::Member;
-use twinrun_proto::outcome::Outgoing;
+use twinrun_proto::outcome::{Outcome, Outgoing};
 use twinrun_proto::proof::{Concluded, Conclusion, End, Statement};
 use twinrun_proto::request::Purpose;
 use twinrun_proto::request::RecordRef;
@@ -32,6 +32,8 @@ pub struct CommitRef<'a> {
     pub sends: &'a [OutgoingRef<'a>],
     /// `None` if both are empty, as they usually are.
     pub effects_and_findings: Option<Box<(Vec<Effect>, Findings)>>,
+    /// Empty unless its build has indexes for its type, and its handler has taken the state.
+    pub index_entries: &'a [u8],
     /// Set if it is a part of an atomic call.
     pub call: Option<&'a Identity>,
 }
@@ -61,10 +63,7 @@ impl<'a> CommitRef<'a> {
             count => OutgoingRef::read_many(&mut rest, count, arena)?,
         };
         let effects_and_findings = if rest.skip([0; 4]) { None } else { Some(rest.decode()?) };
-        let _calls = rest.word()?;
-        if !rest.0.is_empty() {
-            return None;
-        }
+        let index_entries = Outcome::read_end(rest)?;
         Some(Self {
             record,
             encoded_record,
@@ -73,6 +72,7 @@ impl<'a> CommitRef<'a> {
             result,
             sends,
             effects_and_findings,
+            index_entries,
             call: None,
         })
     }
@@ -178,13 +178,13 @@ pub fn record<'a>(rest: &mut Cursor<'a>) -> Option<RecordRef<'a>> {
     })
 }
 
-/// Adds those that end a state row to `links`.
+/// Adds those that follow a state row's record to `links`, and gives what is left of the row.
 #[inline(always)]
-pub fn read_links(mut rest: Cursor, links: &mut Links) -> Option<()> {
+pub fn read_links<'a>(mut rest: Cursor<'a>, links: &mut Links) -> Option<&'a [u8]> {
     for _ in 0..rest.varint()? {
         links.push(PageId { shard: rest.shard()?, number: rest.varint()? });
     }
-    rest.0.is_empty().then_some(())
+    Some(rest.0)
 }
 
 #[inline(always)]

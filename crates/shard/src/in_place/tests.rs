@@ -40,7 +40,7 @@ fn outcome() -> impl Strategy<Value = Outcome> {
             effects: Vec::new(),
             findings: Findings { refused, ..Findings::default() },
         };
-        Outcome { ending: Ending::Commit(commit), calls: Seal(at) }
+        Outcome::new(Ending::Commit(commit), Seal(at))
     })
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::{Damaged, STEM_BYTES};
 use twinrun_proto::timer::TimerId;
-use twinrun_proto::{Entity, Seal, Timestamp};
+use twinrun_proto::{Entity, Seal, Timestamp, index};
 
 use super::{BookKey, Home, Key, Timer, TimerKey, decode};
 
@@ -96,6 +96,7 @@ impl TimerLocation {
 pub enum OrderedRow {
     Timer(Timer),
     Location(TimerLocation),
+    IndexEntry(Entity),
 }
 
 impl OrderedRow {
@@ -103,13 +104,17 @@ impl OrderedRow {
         match key.first() {
             Some(&TimerKey::PREFIX) => decode(value).map(Self::Timer),
             Some(&TimerLocation::PREFIX) => decode(value).map(Self::Location),
+            Some(&index::PREFIX) => index::split_entity(key)
+                .map(|(_, entity)| Self::IndexEntry(Entity::decoded(entity)))
+                .ok_or_else(|| Damaged("an index's entry names no entity".into())),
             _ => Err(Damaged(format!("the ordered table has a row {key:?} of no known kind"))),
         }
     }
 
     pub(super) fn home(&self, roots: u16) -> Home {
         let (Self::Timer(Timer { from: entity, .. })
-        | Self::Location(TimerLocation { entity, .. })) = self;
+        | Self::Location(TimerLocation { entity, .. })
+        | Self::IndexEntry(entity)) = self;
         Home::of_entity(entity, roots)
     }
 }

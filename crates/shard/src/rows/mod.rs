@@ -6,6 +6,7 @@ mod effects;
 mod history;
 mod home;
 mod ids;
+mod indexes;
 mod key;
 mod later_effects;
 mod loans;
@@ -42,6 +43,7 @@ pub use self::effects::{
 pub use self::history::{BLOCK_PAGES, ExtentKey, Links, OpenPage, PageId, SpanKey};
 pub use self::home::Home;
 pub use self::ids::{Bar, Bucket, BucketKey, IdRow, KeyRow, KeyWindow, KeyWindowKey, LostKeysKey};
+pub use self::indexes::{Coverage, IndexedType, IndexedTypeKey};
 pub(crate) use self::key::decode;
 pub use self::key::{BookKey, Key, RawKey};
 pub use self::later_effects::{
@@ -159,6 +161,7 @@ book! {
         b'j' CallPauseKey => CallPause,
         b'm' SharedStateKey<'_> => twinrun_proto::shared::SharedState,
         b'_' SharedTypeKey<'_> => twinrun_proto::shared::SharedType,
+        b'[' IndexedTypeKey<'_> => IndexedType,
         b'n' ComparisonKey => Comparison,
         b'd' StrikesKey => Strikes,
         b'k' KeyWindowKey => KeyWindow,

@@ -273,5 +273,6 @@ pub(super) fn adopt(cx: &mut Context, outbox: &mut Outbox, routes: SlotMap) -> R
     shared::note_adoption(cx, outbox)?;
     // It has deleted its copies, and its parent may have lost some.
     shared::comparison::doubt_copies(cx)?;
+    crate::indexes::doubt_coverage(cx)?;
     crate::sends::link_early_sends(cx)
 }

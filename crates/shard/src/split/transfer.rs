@@ -9,6 +9,7 @@ use twinrun_proto::slots::{SlotMap, SlotRange};
 use crate::context::Context;
 use crate::rows::{Home, Layout};
 use crate::sends::{Control, Outbox};
+use crate::tables::follows_state;
 
 /// A message of rows is closed at this size.
 const SHIPMENT_BYTES: usize = BATCH_BYTES / 4;
@@ -25,11 +26,12 @@ pub fn reroute(cx: &mut Context, routes: SlotMap) -> Result<(), Damaged> {
 pub fn ship(
     cx: &mut Context,
     outbox: &mut Outbox,
-    keys: Vec<(Table, Bytes)>,
+    mut keys: Vec<(Table, Bytes)>,
     child: ShardId,
     moving: SlotRange,
 ) -> Result<(), Damaged> {
     let (mut rows, mut bytes, roots) = (Vec::new(), 0, cx.entry.shape.shards);
+    keys.retain(|(table, key)| !follows_state(*table, key));
     cx.tables.require(keys.iter().map(|(table, key)| (*table, &key[..])))?;
     for (table, key) in keys {
         let value = cx.tables.get_raw(table, &key)?;

@@ -3,6 +3,7 @@
 mod cold;
 mod conclusions;
 mod expiry;
+mod indexes;
 mod ordered;
 mod overlay;
 mod shared;
@@ -20,12 +21,14 @@ use smallvec::SmallVec;
 use twinrun_proto::commits::Erasable;
 use twinrun_proto::disk::{self, Damaged, Hasher, Row, Store, Table};
 use twinrun_proto::fault::Faults;
+use twinrun_proto::index::entries::Kept;
 use twinrun_proto::shared::SharedTable;
 use twinrun_proto::{Entity, InvocationId, Seal, codec};
 
 pub use self::cold::{AwaitingStates, Missed};
 use self::expiry::DatedChanges;
 pub use self::expiry::due_buckets;
+pub(crate) use self::indexes::follows_state;
 use self::ordered::RangeCopy;
 pub use self::ordered::RangeFetch;
 pub(crate) use self::ordered::{KeyRange, after};
@@ -35,9 +38,9 @@ pub use self::subtotal::FoundBase;
 use self::subtotal::Subtotal;
 use crate::address::{Address, EntityRef};
 use crate::rows::{
-    BookKey, DelegationKey, Deletion, DeletionKey, ErasableKey, Hold, HoldKey, Key, KeyWindow,
-    KeyWindowKey, LaterCallKey, Layout, LayoutKey, LoanKey, LostCallKey, PoliciesKey, RawKey,
-    StrikesKey, UndatedDoubtKey, decode,
+    BookKey, DelegationKey, Deletion, DeletionKey, ErasableKey, Hold, HoldKey, IndexedType,
+    IndexedTypeKey, Key, KeyWindow, KeyWindowKey, LaterCallKey, Layout, LayoutKey, LoanKey,
+    LostCallKey, PoliciesKey, RawKey, StrikesKey, UndatedDoubtKey, decode,
 };
 use crate::sum::{Sum, key_seal, row_digest};
 
@@ -115,6 +118,8 @@ pub struct Tables {
     dated_changes: DatedChanges,
     /// `None` until it has been read.
     shared: Option<SharedTable>,
+    /// `None` until they have been read.
+    indexed_types: Option<Vec<IndexedType>>,
     /// `None` until the store has been asked.
     may_have_locks: Option<bool>,
     /// `None` while reads may wait for the disk.
@@ -142,6 +147,7 @@ impl Tables {
             key_window: None,
             dated_changes: DatedChanges::new(),
             shared: None,
+            indexed_types: None,
             may_have_locks: None,
             missed: None,
             faults,
@@ -189,7 +195,7 @@ impl Tables {
         self.subtotal.roll_back(index);
         self.dated_changes = DatedChanges::new();
         (self.sum, self.layout, self.key_window) = (sum, None, None);
-        self.shared = None;
+        (self.shared, self.indexed_types) = (None, None);
     }
 
     /// The rows that the entry being applied has changed so far, in the order of their last changes.
@@ -537,6 +543,9 @@ impl Tables {
         if table == Table::Metadata && key.first().is_some_and(|it| shared::PREFIXES.contains(it)) {
             self.shared = None;
         }
+        if table == Table::Metadata && key.first() == Some(&IndexedTypeKey::PREFIX) {
+            self.indexed_types = None;
+        }
         let address = self.address(table, key);
         let old = row_digest(address.seal, old);
         match new {
@@ -562,10 +571,17 @@ impl Tables {
         if (table, key) == (Table::Metadata, &[KeyWindowKey::PREFIX]) {
             return value.map_or(Ok(()), |parents| self.inherit_key_window(decode(parents)?));
         }
+        if follows_state(table, key) {
+            return Ok(());
+        }
         let (old, sum_before) = (self.get_raw(table, key)?, self.sum);
         if old.as_deref() != value && !self.is_dropped(table, key)? {
             self.replace_bytes(table, key, old.as_deref(), value);
-            if let Some(date) = table.date_of(key) {
+            if let (Table::State, Ok(entity)) = (table, str::from_utf8(key)) {
+                let [old, new] =
+                    [old.as_deref(), value].map(|it| Kept::in_row(it.unwrap_or_default()));
+                self.replace_index_rows(entity, old, new);
+            } else if let Some(date) = table.date_of(key) {
                 self.dated_changes.note(date, sum_before.0, self.sum.0);
             } else if table == Table::History {
                 self.note_history_change(key, self.sum.seal() - sum_before.seal())?;

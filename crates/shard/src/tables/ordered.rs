@@ -8,8 +8,8 @@ use std::ops::{Bound, Range};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use twinrun_proto::disk::{Damaged, RangeRows, Row, Table, Task};
-
+pub use twinrun_proto::disk::after;
+use twinrun_proto::disk::{Damaged, RangeRows, Row, Table, Task, Walk};
 use twinrun_proto::listing::name_row;
 
 use super::Tables;
@@ -31,7 +31,7 @@ pub(crate) struct RangeCopy {
     rows: BTreeMap<Bytes, Option<Bytes>>,
     /// Until it has ended.
     task: Option<Box<dyn Task<RangeRows>>>,
-    is_unlimited: bool,
+    walk: Walk,
     /// The last key that it has, if it was cut short.
     last: Option<Bytes>,
 }
@@ -64,13 +64,11 @@ impl RangeCopy {
     fn covers(&self, table: Table, keys: &KeyRange) -> bool {
         self.task.is_none()
             && self.spans(table, keys)
-            && self.last.as_ref().is_none_or(|last| keys.end <= after(last))
+            && self
+                .last
+                .as_ref()
+                .is_none_or(|last| self.walk.direction.split(keys.clone(), last)[1].is_empty())
     }
-}
-
-/// The lowest key that follows this one.
-pub fn after(key: &[u8]) -> Bytes {
-    [key, &[0]].concat().into()
 }
 
 /// What the overlay's entries up to `index` do to an ordered table, oldest first.
@@ -93,8 +91,18 @@ impl Tables {
     pub(crate) fn fetch_ranges(
         &mut self,
         table: Table,
-        mut keys: Vec<KeyRange>,
+        keys: Vec<KeyRange>,
         max_bytes: usize,
+    ) -> RangeFetch {
+        self.fetch_walk(table, keys, Walk::ascending(max_bytes))
+    }
+
+    /// The same, from either end.
+    pub(crate) fn fetch_walk(
+        &mut self,
+        table: Table,
+        mut keys: Vec<KeyRange>,
+        walk: Walk,
     ) -> RangeFetch {
         self.range_copies.retain(|copy| copy.holder.strong_count() > 0);
         keys.retain(|keys| !keys.is_empty());
@@ -106,20 +114,11 @@ impl Tables {
             }
             overlaps
         });
-        let task = (!keys.is_empty()).then(|| self.store.ranges_apart(table, &keys, max_bytes));
+        let task = (!keys.is_empty()).then(|| self.store.ranges_apart(table, &keys, walk));
         let (fetch, ranges) =
             (Arc::new(()), keys.into_iter().map(|it| (it.start, it.end)).collect());
         let (holder, rows) = (Arc::downgrade(&fetch), BTreeMap::new());
-        let is_unlimited = max_bytes == usize::MAX;
-        self.range_copies.push(RangeCopy {
-            holder,
-            table,
-            ranges,
-            rows,
-            task,
-            is_unlimited,
-            last: None,
-        });
+        self.range_copies.push(RangeCopy { holder, table, ranges, rows, task, walk, last: None });
         RangeFetch(fetch)
     }
 
@@ -136,7 +135,9 @@ impl Tables {
     pub(crate) fn fetch_missed_ranges(&mut self, table: Table, missed: &[KeyRange]) -> RangeFetch {
         let is_coming = |keys: &KeyRange| {
             let mut copies = self.range_copies.iter();
-            copies.any(|copy| copy.is_unlimited && copy.task.is_some() && copy.spans(table, keys))
+            copies.any(|copy| {
+                copy.walk.max_bytes == usize::MAX && copy.task.is_some() && copy.spans(table, keys)
+            })
         };
         self.fetch_ranges(
             table,
@@ -215,6 +216,17 @@ impl Tables {
         Ok(rows)
     }
 
+    /// The rows in one range as the overlay shows them, whoever they belong to.
+    pub(crate) fn rows_within(
+        &mut self,
+        table: Table,
+        keys: &KeyRange,
+    ) -> Result<BTreeMap<Bytes, Bytes>, Damaged> {
+        self.ordered_rows(table, std::slice::from_ref(keys), |key| {
+            keys.start <= key && key < keys.end
+        })
+    }
+
     /// See [`Tables::require`].
     pub(super) fn require_ordered<'a>(
         &mut self,
@@ -264,7 +276,7 @@ impl Tables {
                 // As with a cold state, nobody is shown this.
                 return Err(Damaged("a range is not in memory".into()));
             }
-            let read = self.store.ranges(table, &missed, usize::MAX)?.rows;
+            let read = self.store.ranges(table, &missed, Walk::WHOLE)?.rows;
             rows.extend(read.into_iter().map(|row| (row.key, row.value)));
         }
         Ok(rows)

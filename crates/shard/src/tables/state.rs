@@ -1,4 +1,4 @@
-//! State rows: an entity's sealed record, followed by the links into its history.
+//! State rows: an entity's sealed record, followed by the links into its history and any index entries.
 //!
 //! A row that release 0.1 wrote ends after the record, and so has no history yet.
 
@@ -27,6 +27,8 @@ pub struct State {
     /// The record's, or the default if there is none.
     pub seal: Seal,
     pub links: Links,
+    /// As [`Kept`](twinrun_proto::index::entries::Kept) encodes them, or empty.
+    pub kept_entries: Vec<u8>,
     digest: u64,
 }
 
@@ -107,9 +109,12 @@ impl Tables {
             let StateRow { record, links, .. } = parse(entity, value)?;
             (state.version, state.seal) = (record.version, record.seal);
             state.digest = row_digest(entity.seal, Some(value));
-            if !links.is_empty() && in_place::read_links(Cursor(links), &mut state.links).is_none()
-            {
-                return Err(Damaged("a state row's links are malformed".into()));
+            if !links.is_empty() {
+                match in_place::read_links(Cursor(links), &mut state.links) {
+                    Some([]) => {}
+                    Some(entries) => state.kept_entries.extend_from_slice(entries),
+                    None => return Err(Damaged("a state row's links are malformed".into())),
+                }
             }
             Ok(())
         })?
@@ -120,12 +125,15 @@ impl Tables {
         self.read_bytes(Table::State, entity.as_str().as_bytes(), |it| it.map_or(0, <[u8]>::len))
     }
 
-    /// Writes this encoded record, and `state`'s links, over the row that `state` was read from.
+    /// Writes this encoded record, and `state`'s links and entries, over the row that `state` was read from.
     #[inline]
     pub(crate) fn replace_state(&mut self, entity: EntityRef, state: &mut State, record: &[u8]) {
         (_, state.digest) = self.write(entity.address(), state.digest, |row| {
             row.extend_from_slice(record);
             in_place::put_links(&state.links, row);
+            if !state.kept_entries.is_empty() {
+                row.extend_from_slice(&state.kept_entries);
+            }
         });
     }
 

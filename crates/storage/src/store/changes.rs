@@ -11,9 +11,9 @@ use std::ops::Bound;
 use bytes::Bytes;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
-use twinrun_proto::disk::{Damaged, Hasher, Key};
+use twinrun_proto::disk::{Damaged, Direction, Hasher, Key};
 
-use super::ordered::Change;
+use super::ordered::{Change, Start};
 use super::probe_hint::ProbeHint;
 use super::row::{self, Decoded};
 
@@ -122,10 +122,17 @@ impl Changes {
         self.by_key.is_some()
     }
 
-    /// The latest change of each key from `first` on, if it [has that order](Self::is_in_key_order).
-    pub fn in_key_order(&self, first: &[u8]) -> impl Iterator<Item = Change> + use<'_> {
+    /// The latest change of each key [from a bound](Start) on, if it [has that order](Self::is_in_key_order).
+    pub fn in_key_order(
+        &self,
+        Start { bound, direction }: Start,
+    ) -> impl Iterator<Item = Change> + use<'_> {
         let by_key = self.by_key.as_ref().expect("only an ordered table has ranges");
-        by_key.range::<[u8], _>((Bound::Included(first), Bound::Unbounded)).map(|(_, place)| {
+        let places = match direction {
+            Direction::Ascending => (Bound::Included(bound), Bound::Unbounded),
+            Direction::Descending => (Bound::Unbounded, Bound::Excluded(bound)),
+        };
+        direction.along(by_key.range::<[u8], _>(places)).map(|(_, place)| {
             let Decoded { key, value, .. } = place.row(&self.chunks);
             (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice))
         })

@@ -75,10 +75,12 @@ pub fn merge<E: From<Damaged>>(
 ) -> Result<(), E> {
     let ahead_bytes = ahead_bytes(sources.len());
     if sources.iter().any(Source::is_in_key_order) {
-        return ordered::changes_from(sources, &[], ahead_bytes)?.try_for_each(|change| {
-            let (key, value) = change?;
-            visit(hasher.key(&key), value.as_deref())
-        });
+        return ordered::changes_from(sources, ordered::Start::FIRST, ahead_bytes)?.try_for_each(
+            |change| {
+                let (key, value) = change?;
+                visit(hasher.key(&key), value.as_deref())
+            },
+        );
     }
     // The newest comes first, and so wins among equal hashes.
     let cursors =

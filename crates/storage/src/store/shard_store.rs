@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use twinrun_proto::disk::{
     Damaged, Expiry, Hasher, Key, Pin, RangeRows, Row, RowFn, Scan, Store, StoreFork, Table, Task,
+    Walk,
 };
 use twinrun_proto::listing::name_row;
 use twinrun_proto::{ShardId, Timestamp};
@@ -230,19 +231,19 @@ impl Store for ShardStore {
         &mut self,
         table: Table,
         keys: &[Range<Bytes>],
-        max_bytes: usize,
+        walk: Walk,
     ) -> Result<RangeRows, Damaged> {
         self.layers.check()?;
-        Ranges::of(table, keys, max_bytes, self.tables.changes(table), &self.layers).read()
+        Ranges::of(table, keys, walk, self.tables.changes(table), &self.layers).read()
     }
 
     fn ranges_apart(
         &mut self,
         table: Table,
         keys: &[Range<Bytes>],
-        max_bytes: usize,
+        walk: Walk,
     ) -> Box<dyn Task<RangeRows>> {
-        let ranges = Ranges::of(table, keys, max_bytes, self.tables.changes(table), &self.layers);
+        let ranges = Ranges::of(table, keys, walk, self.tables.changes(table), &self.layers);
         self.shared.stores.range_readers.start(self.layers.shard, ranges, self.wake.clone())
     }
 

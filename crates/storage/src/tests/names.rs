@@ -9,7 +9,7 @@ use super::*;
 
 fn names(store: &mut dyn Store) -> Vec<Bytes> {
     let all = [Bytes::new()..vec![u8::MAX; 300].into()];
-    let mut task = store.ranges_apart(Table::Names, &all, usize::MAX);
+    let mut task = store.ranges_apart(Table::Names, &all, twinrun_proto::disk::Walk::WHOLE);
     let mut found = None;
     eventually(|| {
         found = task.poll().unwrap();

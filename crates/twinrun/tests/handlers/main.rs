@@ -8,6 +8,7 @@ mod carried;
 mod chart;
 mod deployments;
 mod feed;
+mod indexes;
 mod lab;
 mod lists;
 mod mistakes;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use twinrun_proto::disk::{
-    Damaged, Expiry, Key, Pin, RangeRows, Row, RowFn, Scan, Store, StoreFork, Table, Task,
+    Damaged, Expiry, Key, Pin, RangeRows, Row, RowFn, Scan, Store, StoreFork, Table, Task, Walk,
     rows_in_ranges,
 };
 use twinrun_proto::fault::{Hit, Pattern};
@@ -37,7 +37,7 @@ impl Rows {
             self.write(
                 Table::Names,
                 key.clone(),
-                name_row(value.as_deref()).map(Bytes::from_static),
+                name_row(value.as_deref()).map(Bytes::copy_from_slice),
             );
         }
         match value {
@@ -212,7 +212,7 @@ impl Store for VirtualStore {
         &mut self,
         table: Table,
         keys: &[Range<Bytes>],
-        _: usize,
+        _: Walk,
     ) -> Result<RangeRows, Damaged> {
         panic!("a lane waits for the disk to read {keys:?} of {table:?}")
     }
@@ -221,14 +221,14 @@ impl Store for VirtualStore {
         &mut self,
         table: Table,
         keys: &[Range<Bytes>],
-        max_bytes: usize,
+        walk: Walk,
     ) -> Box<dyn Task<RangeRows>> {
         let rows = &mut self.rows.0[table as usize];
         if self.drive.lock().table_to_lose.take_if(|it| *it == (self.shard, table)).is_some() {
             rows.clear();
         }
-        let from = |first: &Bytes| rows.range(first.clone()..).map(|it| row(table, it));
-        let (drive, found) = (self.drive.clone(), Some(rows_in_ranges(keys, max_bytes, from)));
+        let within = |keys: &Range<Bytes>| rows.range(keys.clone()).map(|it| row(table, it));
+        let (drive, found) = (self.drive.clone(), Some(rows_in_ranges(keys, walk, within)));
         let polls_left = drive.lock().salt().0 % 4;
         Box::new(RangeRead { drive, found, polls_left })
     }

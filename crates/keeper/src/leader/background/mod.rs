@@ -5,6 +5,7 @@
 //! | `timers` | Fires delayed sends. |
 //! | `loader`, `sweeper` | Bring distant timers into the book, and delete the cancelled ones. |
 //! | `range_readers` | Holds the questions that wait for names or distant timers. |
+//! | `index_readers`, `index_checks` | Hold the lookups that wait for entries, and find out when an index is complete. |
 //! | `eraser` | Finds and erases the rows of deleted entities. |
 //! | `history_upkeep` | Gathers history into spans, and expires them. |
 //! | `time_marks` | Logs the times from which a forced recovery counts what it has lost. |
@@ -15,6 +16,8 @@ mod censuses;
 mod eraser;
 mod feed_watchers;
 mod history_upkeep;
+mod index_checks;
+mod index_readers;
 mod loader;
 mod range_readers;
 mod sweeper;
@@ -31,6 +34,8 @@ use self::censuses::Censuses;
 use self::eraser::Eraser;
 use self::feed_watchers::FeedWatchers;
 use self::history_upkeep::HistoryUpkeep;
+use self::index_checks::IndexChecks;
+use self::index_readers::IndexReaders;
 use self::range_readers::RangeReaders;
 pub use self::range_readers::{Question, RangeReader};
 use self::sweeper::Sweeper;
@@ -43,6 +48,8 @@ pub struct Background {
     pub timers: Timers,
     pub sweeper: Sweeper,
     pub range_readers: RangeReaders,
+    pub index_readers: IndexReaders,
+    index_checks: IndexChecks,
     pub feed_watchers: FeedWatchers,
     pub censuses: Censuses,
     pub samples: Samples,
@@ -58,6 +65,8 @@ impl Background {
         Ok(Self {
             timers: Timers::new(),
             range_readers: RangeReaders::default(),
+            index_readers: IndexReaders::default(),
+            index_checks: IndexChecks::default(),
             sweeper: Sweeper::default(),
             feed_watchers: FeedWatchers::default(),
             censuses: Censuses::default(),
@@ -81,6 +90,7 @@ impl Background {
         self.eraser.poll(cx, scheduler)?;
         self.time_marks.poll(cx);
         if may_work {
+            self.index_checks.poll(cx)?;
             self.sweeper.poll(cx)?;
             self.timers.poll(cx, scheduler)?;
         }

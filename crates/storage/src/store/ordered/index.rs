@@ -8,10 +8,10 @@ use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, Direction};
 
-use super::Change;
 use super::filter::{self, FILTER_BYTES, Filter};
+use super::{Change, Changes, Start};
 use crate::frame;
 use crate::store::output::{Failure, Output};
 use crate::store::row;
@@ -102,12 +102,23 @@ impl Run {
 
     pub(super) fn changes_from<'a>(
         &'a self,
-        first: &'a [u8],
+        Start { bound, direction }: Start<'a>,
         ahead_bytes: u64,
-    ) -> impl Iterator<Item = Result<Change, Damaged>> {
-        let (next_block, (ahead, rows)) = (self.index().block_of(first), Default::default());
-        let mut cursor = Cursor { run: self, first, next_block, ahead_bytes, ahead, rows };
-        std::iter::from_fn(move || cursor.next().transpose())
+    ) -> Changes<'a> {
+        let block = self.index().block_of(bound);
+        if direction == Direction::Ascending {
+            let mut cursor = Cursor::new(self, bound, block, ahead_bytes);
+            return Box::new(std::iter::from_fn(move || cursor.next().transpose()));
+        }
+        // A block's rows can be read only from its start.
+        let blocks = (0..self.index().offsets.len().min(block + 1)).rev();
+        Box::new(blocks.flat_map(move |block| {
+            let mut changes = Vec::new();
+            if let Err(damage) = Cursor::new(self, &[], block, 0).read_before(bound, &mut changes) {
+                changes = vec![Err(damage)];
+            }
+            changes.into_iter().rev()
+        }))
     }
 
     /// [`Run::get`] for such a run.
@@ -115,7 +126,7 @@ impl Run {
         if !self.may_have(key, key)? {
             return Ok(None);
         }
-        let next = self.changes_from(key, 0).next().transpose()?;
+        let next = self.changes_from(Start::at(key), 0).next().transpose()?;
         Ok(next.filter(|(found, _)| found == key).map(|(_, value)| value.map(Vec::from)))
     }
 
@@ -128,8 +139,8 @@ impl Run {
 
     /// Has the kernel start the first read that this range needs and the page cache lacks. Returns false
     /// if the page cache shows that [`Run::may_have`] would.
-    pub(super) fn prefetch_range(&self, first: &[u8], end: &[u8]) -> bool {
-        if let Some((stem, filter)) = self.filter_for(first, end) {
+    pub(super) fn prefetch_range(&self, keys: &Range<Bytes>, direction: Direction) -> bool {
+        if let Some((stem, filter)) = self.filter_for(&keys.start, &keys.end) {
             let Some(frame) = self.file.read_cached(filter.clone()) else {
                 self.file.prefetch(filter);
                 return true;
@@ -138,7 +149,7 @@ impl Run {
                 return false;
             }
         }
-        let block = self.index().block_of(first);
+        let block = self.index().block_of(Start::of(keys, direction).bound);
         self.file.prefetch(self.start_of(block)..self.start_of(block + 1));
         true
     }
@@ -171,7 +182,26 @@ struct Cursor<'a> {
     rows: Bytes,
 }
 
-impl Cursor<'_> {
+impl<'a> Cursor<'a> {
+    fn new(run: &'a Run, first: &'a [u8], next_block: usize, ahead_bytes: u64) -> Self {
+        Self { run, first, next_block, ahead_bytes, ahead: Bytes::new(), rows: Bytes::new() }
+    }
+
+    /// Adds the next block's changes whose keys come before `end`.
+    fn read_before(
+        mut self,
+        end: &[u8],
+        changes: &mut Vec<Result<Change, Damaged>>,
+    ) -> Result<(), Damaged> {
+        self.rows = self.read_block()?;
+        while !self.rows.is_empty()
+            && let Some(change) = self.next()?.filter(|(key, _)| key < end)
+        {
+            changes.push(Ok(change));
+        }
+        Ok(())
+    }
+
     fn next(&mut self) -> Result<Option<Change>, Damaged> {
         loop {
             if self.rows.is_empty() {

@@ -1,11 +1,11 @@
-//! One pass in key order over several layers, in which the newest change of each key wins.
+//! One pass in key order, or against it, over several layers, in which the newest change of each key wins.
 
-use std::cmp::Reverse;
+use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
 use bytes::Bytes;
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, Direction};
 
 use super::{Change, Changes};
 
@@ -16,19 +16,32 @@ pub struct Newest<'a> {
     heads: BinaryHeap<Head>,
 }
 
-/// The greatest has the lowest key, and among those the newest layer.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(PartialEq, Eq)]
 struct Head {
-    key: Reverse<Bytes>,
+    key: Bytes,
     layer: usize,
     value: Option<Bytes>,
+    direction: Direction,
+}
+
+/// The greatest has the key that is met first, and among those the newest layer.
+impl Ord for Head {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.direction.compare(&other.key, &self.key).then(self.layer.cmp(&other.layer))
+    }
+}
+
+impl PartialOrd for Head {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl<'a> Newest<'a> {
-    pub fn of(mut layers: Vec<Changes<'a>>) -> Result<Self, Damaged> {
+    pub fn of(mut layers: Vec<Changes<'a>>, direction: Direction) -> Result<Self, Damaged> {
         let mut heads = BinaryHeap::with_capacity(layers.len());
         for layer in 0..layers.len() {
-            heads.extend(Head::next_of(&mut layers, layer)?);
+            heads.extend(Head::next_of(&mut layers, layer, direction)?);
         }
         Ok(Self { layers, heads })
     }
@@ -36,8 +49,8 @@ impl<'a> Newest<'a> {
     /// Takes the first head, and puts the next change of its layer in its place.
     fn take(&mut self) -> Result<Option<Head>, Damaged> {
         let Some(mut first) = self.heads.peek_mut() else { return Ok(None) };
-        Ok(Some(match Head::next_of(&mut self.layers, first.layer)? {
-            Some(next) if next.key.0 <= first.key.0 => {
+        Ok(Some(match Head::next_of(&mut self.layers, first.layer, first.direction)? {
+            Some(next) if next >= *first => {
                 return Err(Damaged("a store's rows are out of order".into()));
             }
             Some(next) => std::mem::replace(&mut *first, next),
@@ -50,7 +63,7 @@ impl<'a> Newest<'a> {
         while self.heads.peek().is_some_and(|older| older.key == key) {
             self.take()?;
         }
-        Ok(Some((key.0, value)))
+        Ok(Some((key, value)))
     }
 }
 
@@ -64,8 +77,12 @@ impl Iterator for Newest<'_> {
 }
 
 impl Head {
-    fn next_of(layers: &mut [Changes], layer: usize) -> Result<Option<Self>, Damaged> {
+    fn next_of(
+        layers: &mut [Changes],
+        layer: usize,
+        direction: Direction,
+    ) -> Result<Option<Self>, Damaged> {
         let next = layers[layer].next().transpose()?;
-        Ok(next.map(|(key, value)| Self { key: Reverse(key), layer, value }))
+        Ok(next.map(|(key, value)| Self { key, layer, value, direction }))
     }
 }

@@ -10,8 +10,10 @@ mod ranges;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
+
 use bytes::Bytes;
-use twinrun_proto::disk::Damaged;
+use twinrun_proto::disk::{Damaged, Direction};
 
 pub use self::index::{IndexWriter, KeyIndex};
 use self::merge::Newest;
@@ -21,22 +23,42 @@ use super::merge::Source;
 /// A key and its value. `None` is a deletion, which hides the row in older layers.
 pub type Change = (Bytes, Option<Bytes>);
 
-/// Changes in key order, with each key once. Nothing may be taken from it after an error.
+/// Changes in key order or against it, with each key once. Nothing may be taken from it after an error.
 type Changes<'a> = Box<dyn Iterator<Item = Result<Change, Damaged>> + 'a>;
 
-/// The newest change of each key from `first` on, in key order. `sources` are oldest first.
+/// Where a pass begins: at this key and upwards, or just below it and downwards.
+#[derive(Clone, Copy)]
+pub struct Start<'a> {
+    pub bound: &'a [u8],
+    pub direction: Direction,
+}
+
+impl<'a> Start<'a> {
+    pub const FIRST: Self = Self::at(&[]);
+
+    const fn at(bound: &'a [u8]) -> Self {
+        Self { bound, direction: Direction::Ascending }
+    }
+
+    fn of(keys: &'a Range<Bytes>, direction: Direction) -> Self {
+        let bound = if direction == Direction::Ascending { &keys.start } else { &keys.end };
+        Self { bound, direction }
+    }
+}
+
+/// The newest change of each key from `start` on. `sources` are oldest first.
 ///
 /// Each read of a run takes about `ahead_bytes`, and at least one block.
 pub fn changes_from<'a>(
     sources: impl IntoIterator<Item = &'a Source>,
-    first: &'a [u8],
+    start: Start<'a>,
     ahead_bytes: u64,
 ) -> Result<impl Iterator<Item = Result<Change, Damaged>>, Damaged> {
     let of_one = |source: &'a Source| -> Changes<'a> {
         match source {
-            Source::Frozen(changes) => Box::new(changes.in_key_order(first).map(Ok)),
-            Source::Run(run) => Box::new(run.changes_from(first, ahead_bytes)),
+            Source::Frozen(changes) => Box::new(changes.in_key_order(start).map(Ok)),
+            Source::Run(run) => run.changes_from(start, ahead_bytes),
         }
     };
-    Newest::of(sources.into_iter().map(of_one).collect())
+    Newest::of(sources.into_iter().map(of_one).collect(), start.direction)
 }

@@ -6,10 +6,10 @@ use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
 
 use bytes::Bytes;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Damaged, RangeRows, Row, RowFn, Table, Task};
+use twinrun_proto::disk::{Damaged, RangeRows, Row, RowFn, Table, Task, Walk};
 
 use super::filter::shared_stem;
-use super::{Change, Changes, Newest, changes_from};
+use super::{Change, Changes, Newest, Start, changes_from};
 use crate::Wake;
 use crate::store::changes;
 use crate::store::layers::{Layer, Layers};
@@ -26,7 +26,7 @@ pub struct Ranges {
     table: Table,
     /// Each with its changes that were not yet frozen.
     ranges: Vec<(Range<Bytes>, Vec<Change>)>,
-    max_bytes: usize,
+    walk: Walk,
     sources: Vec<Source>,
     /// A replica that has yet to merge a split's other half away may have any number of those rows in a range.
     is_unwanted: Option<RowFn<bool>>,
@@ -37,7 +37,7 @@ impl Ranges {
     pub fn of(
         table: Table,
         ranges: &[Range<Bytes>],
-        max_bytes: usize,
+        walk: Walk,
         recent: &changes::Changes,
         layers: &Layers,
     ) -> Self {
@@ -45,16 +45,17 @@ impl Ranges {
             // The read has ended once it has passed this many bytes of these.
             let mut bytes = 0;
             let is_needed = |change: &Change| {
-                let has_room = bytes < max_bytes;
+                let has_room = bytes < walk.max_bytes;
                 bytes += size_of_change(change);
-                has_room && change.0 < keys.end
+                has_room && keys.contains(&change.0)
             };
-            (keys.clone(), recent.in_key_order(&keys.start).take_while(is_needed).collect())
+            let recent = recent.in_key_order(Start::of(keys, walk.direction));
+            (keys.clone(), recent.take_while(is_needed).collect())
         };
         Self {
             table,
-            ranges: ranges.iter().map(with_recent).collect(),
-            max_bytes,
+            ranges: walk.direction.along(ranges.iter()).map(with_recent).collect(),
+            walk,
             sources: Layer::sources(&layers.of(table)),
             is_unwanted: layers.is_unwanted.lock().clone(),
         }
@@ -62,7 +63,7 @@ impl Ranges {
 
     pub fn read(&self) -> Result<RangeRows, Damaged> {
         let searched = Vec::from_iter(self.ranges.iter().map(|(keys, _)| self.prefetch(keys)));
-        let (mut rows, mut bytes) = (Vec::new(), 0);
+        let (Walk { direction, max_bytes }, mut rows, mut bytes) = (self.walk, Vec::new(), 0);
         for ((keys, recent), searched) in self.ranges.iter().zip(searched) {
             let mut sources = Vec::new();
             for source in searched {
@@ -73,15 +74,18 @@ impl Ranges {
             }
             let ahead_bytes =
                 if shared_stem(&keys.start, &keys.end).is_some() { 0 } else { AHEAD_BYTES };
-            let older: Changes = Box::new(changes_from(sources, &keys.start, ahead_bytes)?);
-            for change in Newest::of(vec![older, Box::new(recent.iter().cloned().map(Ok))])? {
+            let older: Changes =
+                Box::new(changes_from(sources, Start::of(keys, direction), ahead_bytes)?);
+            for change in
+                Newest::of(vec![older, Box::new(recent.iter().cloned().map(Ok))], direction)?
+            {
                 let change = change?;
-                if change.0 >= keys.end {
+                if !keys.contains(&change.0) {
                     break;
                 }
                 bytes += size_of_change(&change);
                 rows.extend(self.row_of(&change));
-                if bytes >= self.max_bytes {
+                if bytes >= max_bytes {
                     return Ok(RangeRows { rows, last: Some(change.0) });
                 }
             }
@@ -93,7 +97,7 @@ impl Ranges {
     fn prefetch(&self, keys: &Range<Bytes>) -> Vec<&Source> {
         let may_have = |source: &&Source| match source {
             Source::Frozen(_) => true,
-            Source::Run(run) => run.prefetch_range(&keys.start, &keys.end),
+            Source::Run(run) => run.prefetch_range(keys, self.walk.direction),
         };
         self.sources.iter().filter(may_have).collect()
     }

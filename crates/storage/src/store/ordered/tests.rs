@@ -7,7 +7,7 @@ use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use tempfile::TempDir;
 use twinrun_proto::ShardId;
-use twinrun_proto::disk::{Hasher, STEM_BYTES, Table};
+use twinrun_proto::disk::{Hasher, STEM_BYTES, Table, Walk};
 
 use super::*;
 use crate::store::changes;
@@ -71,21 +71,21 @@ fn read(
     layers: &[Layer],
     recent: &Model,
     keys: &Range<Bytes>,
-    max_bytes: usize,
+    walk: Walk,
 ) -> Result<Found, Damaged> {
     let mut tables = PerTable::<Vec<Layer>>::default();
     tables[Table::Ordered as usize] = layers.into();
     let (layers, keys) = (Layers::new(ShardId(0), HASHER, tables), std::slice::from_ref(keys));
-    let found = Ranges::of(Table::Ordered, keys, max_bytes, &changes(recent), &layers).read()?;
+    let found = Ranges::of(Table::Ordered, keys, walk, &changes(recent), &layers).read()?;
     Ok((found.rows.into_iter().map(|row| (row.key, row.value)).collect(), found.last))
 }
 
-fn expected(model: &Model, keys: &Range<Bytes>, max_bytes: usize) -> Found {
+fn expected(model: &Model, keys: &Range<Bytes>, walk: Walk) -> Found {
     let (mut rows, mut bytes) = (Vec::new(), 0);
-    for (key, value) in model.iter().filter(|(key, _)| keys.contains(*key)) {
+    for (key, value) in walk.direction.along(model.iter()).filter(|(key, _)| keys.contains(*key)) {
         rows.extend(value.clone().map(|value| (key.clone(), value)));
         bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
-        if bytes >= max_bytes {
+        if bytes >= walk.max_bytes {
             return (rows, Some(key.clone()));
         }
     }
@@ -139,9 +139,10 @@ proptest! {
         let merged = [reopened(&folder.write(&layers)).unwrap()];
         model.extend(recent.clone());
         for (keys, max_bytes) in reads {
-            for layers in [&layers[..], &merged] {
-                let found = read(layers, &recent, &keys, max_bytes);
-                prop_assert_eq!(found, Ok(expected(&model, &keys, max_bytes)));
+            let walks = [Direction::Ascending, Direction::Descending].map(|direction| Walk { direction, max_bytes });
+            for (layers, walk) in [&layers[..], &merged].into_iter().flat_map(|it| walks.map(|walk| (it, walk))) {
+                let found = read(layers, &recent, &keys, walk);
+                prop_assert_eq!(found, Ok(expected(&model, &keys, walk)));
             }
         }
     }
@@ -154,7 +155,7 @@ fn any_damaged_byte_of_the_file_is_noticed_by_a_pass_and_hides_no_row_from_a_sea
     for (at, byte) in (0..).zip(run.file.read(0..run.info.footer.end).unwrap()) {
         run.file.file.write_all_at(&[!byte], at).unwrap();
         if let Ok(layer) = reopened(&run).map(|it| [it]) {
-            let search = |keys| read(&layer, &Model::new(), &keys, usize::MAX);
+            let search = |keys| read(&layer, &Model::new(), &keys, Walk::WHOLE);
             assert!(search(stem(0).start..stem(99).end).is_err(), "byte {at}");
             assert!(search(stem(10)).ok().is_none_or(|(rows, _)| rows.len() == 1), "byte {at}");
         }
@@ -168,8 +169,8 @@ fn a_range_reads_no_block_before_its_own() {
     let run = folder.write(&[frozen(&model)]);
     run.file.file.write_all_at(&vec![0; run.info.footer.start as usize * 8 / 10], 0).unwrap();
     let keys = stem(1500).start..stem(2000).end;
-    let found = read(&[reopened(&run).unwrap()], &Model::new(), &keys, usize::MAX);
-    assert_eq!(found, Ok(expected(&model, &keys, usize::MAX)));
+    let found = read(&[reopened(&run).unwrap()], &Model::new(), &keys, Walk::WHOLE);
+    assert_eq!(found, Ok(expected(&model, &keys, Walk::WHOLE)));
 }
 
 #[test]

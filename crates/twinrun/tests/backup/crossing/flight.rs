@@ -14,6 +14,7 @@ use twinrun_specimens::routed::{Coin, Hop};
 
 use super::books::{self, coin_of};
 use super::calendars;
+use super::indexes;
 use super::journeys::Journey;
 use super::prices;
 use crate::calls::balanced_tokens;
@@ -160,6 +161,7 @@ impl Flight {
         let export = Export::of(&backup);
         books::assert_arrived(&export, site, &self.journeys, &unpaid);
         balanced_tokens(&export);
+        indexes::assert_agreed(site, &export);
 
         let open =
             Vec::from_iter(export.all("effect").into_iter().filter(|it| it["state"] != "settled"));

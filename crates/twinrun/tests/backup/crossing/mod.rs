@@ -2,14 +2,15 @@
 //!
 //! Hundreds of coins each take another route through sends, timers, postings, atomic calls, bounces,
 //! deletions and payouts. After the operation, each must end in exactly one place, every key must
-//! get a true answer, every shard must read the shared prices that their owners have, and a backup and
-//! an export must work.
+//! get a true answer, every shard must read the shared prices that their owners have, an index must have
+//! just what the states have, and a backup and an export must work.
 
 #[path = "../../handlers/another_build.rs"]
 mod another_build;
 mod books;
 mod calendars;
 mod flight;
+mod indexes;
 mod journeys;
 mod prices;
 
