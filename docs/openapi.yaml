@@ -238,6 +238,64 @@ paths:
                 additionalProperties: false
                 properties: {entities: {type: array, items: {type: string}}, next: {type: [string, 'null']}}
         default: *problem
+  /v1/indexes:
+    get:
+      operationId: listIndexes
+      summary: The indexes that the active build declares
+      responses:
+        '200':
+          description: The indexes
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [indexes]
+                additionalProperties: false
+                properties:
+                  indexes:
+                    type: array
+                    items:
+                      type: object
+                      required: [type, name, fields]
+                      additionalProperties: false
+                      properties: {type: {type: string}, name: {type: string}, fields: {type: array, items: {type: string}}}
+        default: *problem
+  /v1/indexes/{type}/{index}:
+    get:
+      operationId: lookUp
+      summary: Find entities by the values of an index's fields
+      parameters:
+        - $ref: '#/components/parameters/type'
+        - {name: index, in: path, required: true, schema: {$ref: '#/components/schemas/Identifier'}}
+        - {name: prefix, in: query, description: 'A JSON list with the values of the first fields, such as ["m1","captured"]', schema: {type: string}}
+        - {name: from, in: query, description: The next field has this JSON value or a later one, schema: {type: string}}
+        - {name: before, in: query, description: The next field has an earlier value than this JSON value, schema: {type: string}}
+        - {name: order, in: query, schema: {type: string, enum: [asc, desc], default: asc}}
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: A page. It may be empty and still have a `next`
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, next, complete, fields]
+                additionalProperties: false
+                properties:
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      required: [entity, values]
+                      additionalProperties: false
+                      properties:
+                        entity: {type: string}
+                        values: {type: array, description: 'A text, a number or a boolean for each field', items: {}}
+                  next: {type: [string, 'null']}
+                  complete: {type: boolean, description: 'If false, the index has yet to be filled, and entities may be missing'}
+                  fields: {type: array, items: {type: string}}
+        default: *problem
   /v1/exports:
     post:
       operationId: exportStates

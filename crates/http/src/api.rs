@@ -13,7 +13,9 @@ use crate::budget::Room;
 use crate::request::Request;
 use crate::response::{self, Response};
 use crate::route::{HealthCheck, Route};
-use crate::{Code, Host, Problem, commits, entities, listings, metrics, openapi, operator, reads};
+use crate::{
+    Code, Host, Problem, commits, entities, indexes, listings, metrics, openapi, operator, reads,
+};
 
 /// One thread's way to the cluster. Give each accepted connection to [`serve_until`](crate::serve_until).
 #[derive(Clone)]
@@ -89,6 +91,10 @@ impl Api {
             }
             Route::ReadAll => Box::pin(reads::read_all(client, request)).await,
             Route::List(kind) => Box::pin(listings::list(client, kind, request)).await,
+            Route::Indexes => Box::pin(indexes::list(client, request)).await,
+            Route::Lookup { kind, index } => {
+                Box::pin(indexes::look_up(client, kind, index, request)).await
+            }
             Route::Export => Box::pin(listings::export(client, request)).await,
             Route::Metrics => Box::pin(metrics::scrape(client, &self.host)).await,
             Route::OpenApi => Box::pin(openapi::serve(client)).await,

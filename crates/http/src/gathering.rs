@@ -173,7 +173,7 @@ fn kind_of(route: &Route, request: &Request, bytes: usize) -> Kind {
         Route::History(_) => Kind::OneShard,
         Route::ReadAll if bytes < PAGE_BYTES => Kind::FewEntities,
         Route::Operator(Effects | Effect(_) | Sends | Timers | Audit) => Kind::MostShards,
-        Route::Operator(_) | Route::Metrics | Route::OpenApi => Kind::Nodes,
+        Route::Operator(_) | Route::Metrics | Route::OpenApi | Route::Indexes => Kind::Nodes,
         _ => Kind::MostShards,
     }
 }

@@ -18,6 +18,7 @@ mod exchange;
 mod gathering;
 mod hang_up;
 mod host;
+mod indexes;
 mod line;
 mod listings;
 mod metrics;

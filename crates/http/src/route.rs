@@ -28,6 +28,8 @@ pub(crate) enum Route {
     ReadAll,
     List(Name),
     Export,
+    Indexes,
+    Lookup { kind: Name, index: Name },
     Query(Entity, Name),
     Recall(Entity, Name),
     Cancel(Entity, Name),
@@ -122,6 +124,10 @@ impl Route {
             }
             ("GET", ["v1", "entities", kind, key, "history"]) => Self::History(entity(kind, key)?),
             ("GET", ["v1", "entities", kind]) => Self::List(name(kind)?),
+            ("GET", ["v1", "indexes"]) => Self::Indexes,
+            ("GET", ["v1", "indexes", kind, index]) => {
+                Self::Lookup { kind: name(kind)?, index: name(index)? }
+            }
             ("POST", ["v1", "exports"]) => Self::Export,
             ("POST", ["v1", "reads"]) => Self::ReadAll,
             ("GET" | "POST", ["v1", "changes"]) => Self::Changes { is_posted: method == "POST" },
@@ -145,6 +151,7 @@ impl Route {
             Self::Read(_) | Self::Query(..) | Self::Recall(..) | Self::OpenApi => Some(Scope::Read),
             Self::Metrics => Some(Scope::Metrics),
             Self::History(_) | Self::ReadAll | Self::List(_) => Some(Scope::Read),
+            Self::Indexes | Self::Lookup { .. } => Some(Scope::Read),
             // Each of its calls needs its own scope besides.
             Self::Batch => Some(Scope::Read),
             Self::Changes { .. } | Self::Export => Some(Scope::Feed),
@@ -162,6 +169,8 @@ impl Route {
             Batch
                 | Changes { .. }
                 | List(_)
+                | Indexes
+                | Lookup { .. }
                 | Export
                 | Operator(_)
                 | OpenApi
@@ -180,6 +189,7 @@ impl Route {
         match self {
             Self::Query(..) => &["input"],
             Self::List(_) => &["prefix", "cursor", "limit"],
+            Self::Lookup { .. } => &["prefix", "from", "before", "order", "cursor", "limit"],
             Self::Export => &["types"],
             Self::History(_) => &["after", "before", "order", "cursor", "limit"],
             Self::Changes { is_posted: false } => &["since", "type", "cursor", "limit"],

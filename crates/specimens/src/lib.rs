@@ -9,6 +9,7 @@
 //! | [`closing`] | belong to the type `estate`, whose deletion makes a send |
 //! | [`drifting`] | go around the runtime, and must be reported as nondeterministic |
 //! | [`evolving`] | belong to the type `purse`, which has two schemas |
+//! | [`filed`] | belong to the type `slip`, which has an index |
 //! | [`harmful`] | fail, or take their worker down with them |
 //! | [`lossy`] | store what would not read back, and must be refused |
 //! | [`personal`] | belong to the type `person`, which can be deleted |
@@ -25,6 +26,7 @@ pub mod calling;
 pub mod closing;
 pub mod drifting;
 pub mod evolving;
+pub mod filed;
 pub mod harmful;
 pub mod lossy;
 mod notice;
@@ -63,6 +65,7 @@ pub fn add_to(app: App) -> App {
     let app = standing::add_to(app);
     let app = closing::add_to(app);
     let app = routed::add_to(app);
+    let app = filed::add_to(app);
     let app = priced::add_to(app);
     calling::add_to(sending::add_to(lossy::add_to(personal::add_to(reminding::add_to(app)))))
         .public("trespass", trespassing::trespass)

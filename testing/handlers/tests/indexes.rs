@@ -7,11 +7,13 @@ use twinrun_handler::author::*;
 
 /// `BUILD` says which indexes it has.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
 struct Payment<const BUILD: usize> {
     merchant: Option<String>,
+    #[serde(default)]
     status: Value,
+    #[serde(default)]
     at: i64,
+    #[serde(default)]
     lines: Value,
 }
 
@@ -41,7 +43,7 @@ async fn set<const B: usize>(cx: Context<Payment<B>>, state: Payment<B>) -> Resu
 async fn set_both<const B: usize>(cx: Context<Payment<B>>, state: Payment<B>) -> Result<()> {
     cx.state().await.merchant = state.merchant.clone();
     cx.state().await.status = "calling".into();
-    cx.call("callee", set::<B>, state).await
+    Ok(cx.call("callee", set::<B>, state).await?)
 }
 
 fn app<const B: usize>() -> App {

@@ -90,7 +90,7 @@ impl<'a> Kept<'a> {
     fn find(mut rest: Cursor<'a>) -> Option<Self> {
         encoded_record::read(&mut rest)?;
         for _ in 0..rest.count()? {
-            (rest.shard()?, rest.varint()?);
+            let (_shard, _page) = (rest.shard()?, rest.varint()?);
         }
         Some(Self::read(rest.0))
     }

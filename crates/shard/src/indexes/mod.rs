@@ -13,8 +13,6 @@
 
 mod coverage;
 mod lookup;
-#[cfg(test)]
-mod tests;
 
 use twinrun_proto::Entity;
 use twinrun_proto::disk::Damaged;

@@ -15,6 +15,7 @@ mod handler;
 mod history;
 mod invoke;
 mod list;
+mod lookup;
 mod machine;
 mod node;
 mod output;
@@ -59,6 +60,8 @@ pub enum Command {
     Read(Remote<read::Args>),
     /// List a type's entities, one to a line, in the order of their keys
     List(Remote<list::Args>),
+    /// Find entities in an index, one to a line
+    Lookup(Remote<lookup::Args>),
     /// Write an entity's commits as JSON Lines
     History(Remote<history::Args>),
     /// Write the change feed as JSON Lines
@@ -125,6 +128,7 @@ pub fn run(command: Command) -> ! {
             remote.run_about(|args| Some(args.entity.clone()), history::run)
         }
         Command::List(remote) => remote.run(list::run),
+        Command::Lookup(remote) => remote.run(lookup::run),
         Command::Read(remote) => remote.run(read::run),
         Command::Changes(Remote { args, output, target }) => {
             finish(changes::run(args, &target), output)

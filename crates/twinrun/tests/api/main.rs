@@ -13,6 +13,7 @@ mod files;
 mod gathering;
 mod history;
 mod http_semantics;
+mod indexes;
 mod keys;
 mod ledger;
 mod listings;
