@@ -2,7 +2,7 @@ import { Call } from './call.js';
 import { HistoryCut } from './errors.js';
 import { Keepers } from './keepers.js';
 import * as operations from './operations.js';
-import type { Changes, Commit, Committed, Exact, ExportPage, Queried, State } from './results.js';
+import type { Changes, Commit, Committed, Exact, ExportPage, IndexPage, IndexValue, Queried, State } from './results.js';
 import type { TypedClient } from './typed.js';
 
 const TIMEOUT_MS = 30_000;
@@ -46,6 +46,20 @@ export interface HistoryOptions extends CallOptions {
   /** Throws `HistoryCut` if older commits of the period may be missing. */
   whole?: boolean;
   pageSize?: number;
+}
+
+export interface LookupOptions extends CallOptions {
+  /** The values of the index's first fields. */
+  prefix?: readonly IndexValue[];
+  /** The next field has this value or a later one. */
+  from?: IndexValue;
+  /** The next field has an earlier value than this. */
+  before?: IndexValue;
+  descending?: boolean;
+  /** The most entries in the page. It is 100 by default. */
+  limit?: number;
+  /** The `next` of the page before. */
+  cursor?: string | null;
 }
 
 export interface ChangesOptions extends CallOptions {
@@ -167,6 +181,11 @@ export class Client {
   /** Yields a type's entities whose keys begin with `prefix`, in order. */
   async *list(entityType: string, options: CallOptions & { prefix?: string } = {}): AsyncGenerator<string, void> {
     for await (const page of this.#pages<{ entities: string[] }>((cursor) => operations.list(entityType, options.prefix, cursor), options)) yield* page.entities;
+  }
+
+  /** A page of an index's entries. */
+  async lookup(entityType: string, index: string, options: LookupOptions = {}): Promise<IndexPage> {
+    return operations.unlessProblem<IndexPage>(await this.#call(operations.lookup(entityType, index, options), options));
   }
 
   /** Yields these types' states as of one cut. After `CursorExpired`, start again. */

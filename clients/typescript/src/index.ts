@@ -1,4 +1,4 @@
-export { Client, type CallOptions, type ChangesOptions, type DeleteOptions, type HistoryOptions, type InvokeOptions, type Options, type SubmitOptions } from './client.js';
+export { Client, type CallOptions, type ChangesOptions, type DeleteOptions, type HistoryOptions, type InvokeOptions, type LookupOptions, type Options, type SubmitOptions } from './client.js';
 export { LosslessNumber } from 'lossless-json';
 export { newKey } from './keys.js';
 export type { Invocation } from './operations.js';

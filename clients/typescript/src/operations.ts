@@ -1,6 +1,6 @@
 // Each request of the API, and what its answer means.
 
-import type { ChangesOptions, HistoryOptions } from './client.js';
+import type { ChangesOptions, HistoryOptions, LookupOptions } from './client.js';
 import { Bounced, Cancelled, CursorExpired, Declined, EntityDeleted, HandlerFailed, KeyExpired, KeyReused, Pending, Refused, Rejected, ReplyErased, type TwinrunError } from './errors.js';
 import { encode, memberText } from './json.js';
 import type { BouncedSend, Commit, Committed, State } from './results.js';
@@ -105,8 +105,12 @@ export function getAll(entities: readonly string[]): Operation {
 
 export function runQuery(entity: string, name: string, input: unknown): Operation {
   const target = `${entityPath(entity)}/queries/${segment('query', name)}?${query({ input: encode(input) })}`;
-  if (target.length > TARGET_BYTES) throw new Refused(`the query's input makes its URL over ${TARGET_BYTES} bytes`, 'too_large');
-  return { method: 'GET', target };
+  return { method: 'GET', target: unlessTooLong(target, "the query's input") };
+}
+
+function unlessTooLong(target: string, what: string): string {
+  if (target.length > TARGET_BYTES) throw new Refused(`${what} makes its URL over ${TARGET_BYTES} bytes`, 'too_large');
+  return target;
 }
 
 export function history(entity: string, { after, before, order, pageSize = PAGE_SIZE }: HistoryOptions, cursor: string | undefined): Operation {
@@ -124,6 +128,13 @@ export function changes({ since, entityType, follow = false, pageSize = PAGE_SIZ
 
 export function list(entityType: string, prefix: string | undefined, cursor: string | undefined): Operation {
   return { method: 'GET', target: `/v1/entities/${segment('entity type', entityType)}?${query({ prefix, cursor, limit: PAGE_NAMES })}`, goesAlone: true };
+}
+
+export function lookup(entityType: string, index: string, options: LookupOptions): Operation {
+  const [prefix, from, before] = [options.prefix, options.from, options.before].map((it) => (it === undefined ? it : encode(it)));
+  const asked = query({ prefix, from, before, order: options.descending ? 'desc' : 'asc', limit: options.limit, cursor: options.cursor ?? undefined });
+  const target = `/v1/indexes/${segment('entity type', entityType)}/${segment('index', index)}?${asked}`;
+  return { method: 'GET', target: unlessTooLong(target, 'a value of the lookup'), goesAlone: true };
 }
 
 export function exportPage(types: readonly string[], cursor: string | undefined): Operation {

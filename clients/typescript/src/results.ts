@@ -1,5 +1,7 @@
 // What calls return. The type of a result or a state is the caller's word, and is not checked.
 
+import type { LosslessNumber } from 'lossless-json';
+
 /** An integer from the cluster: a `number` if that holds it exactly, and otherwise a `bigint`. */
 export type Integer = number | bigint;
 
@@ -73,4 +75,16 @@ export interface ExportPage<Value = unknown> {
   entities: (State<Value> & { entity: string })[];
   /** Those in flight from or to the exported types. */
   sends: { kind: string; from: string; to: string; handler: string; input: unknown; parked: string | null }[];
+}
+
+export type IndexValue = string | number | bigint | boolean | LosslessNumber;
+
+export interface IndexPage {
+  /** Each has a value for each of `fields`. */
+  entries: { entity: string; values: IndexValue[] }[];
+  /** The next page's cursor. A page may be short, or even empty, and still have one. */
+  next: string | null;
+  /** If false, the index has yet to be filled, and entities may be missing. */
+  complete: boolean;
+  fields: string[];
 }

@@ -5,6 +5,7 @@ import { pollEffects, pollSends } from './backlog.js';
 import { pollDivergences } from './divergences.js';
 import { byId, holdStillWhilePressed, input, show, unavailable, utc } from './elements.js';
 import { diagnose, lateness, silence } from './health.js';
+import { pollIndexes, search } from './indexes.js';
 import { lookUp, pollLookup } from './lookup.js';
 import { showCluster, showFindings, showMachines } from './overview.js';
 import { Traffic } from './traffic.js';
@@ -69,6 +70,7 @@ function start() {
   panel('divergences', pollDivergences);
   panel('effects', async () => Object.assign(backlog, await pollEffects()));
   panel('found-at', pollLookup);
+  every(3000, pollIndexes, () => {});
   every(3000, async () => (backlog.paused = (await call('handlers')).paused), () => {});
   panel('sends', async () => (backlog.sends = await pollSends()));
 }
@@ -102,6 +104,10 @@ byId('sign-in').onsubmit = (event) => {
 byId('lookup').onsubmit = (event) => {
   event.preventDefault();
   lookUp();
+};
+byId('search').onsubmit = (event) => {
+  event.preventDefault();
+  search();
 };
 holdStillWhilePressed();
 byId('sign-out').onclick = () => signOut();

@@ -31,6 +31,7 @@ impl File {
             "divergences.js" => (SCRIPT, include_str!("../dashboard/divergences.js")),
             "elements.js" => (SCRIPT, include_str!("../dashboard/elements.js")),
             "health.js" => (SCRIPT, include_str!("../dashboard/health.js")),
+            "indexes.js" => (SCRIPT, include_str!("../dashboard/indexes.js")),
             "lookup.js" => (SCRIPT, include_str!("../dashboard/lookup.js")),
             "overview.js" => (SCRIPT, include_str!("../dashboard/overview.js")),
             "traffic.js" => (SCRIPT, include_str!("../dashboard/traffic.js")),

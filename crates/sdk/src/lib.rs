@@ -41,3 +41,7 @@ struct SharedData;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/guide/handlers.md")]
 struct HandlersPage;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/guide/indexes.md")]
+struct IndexesPage;

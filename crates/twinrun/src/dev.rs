@@ -56,6 +56,9 @@ pub struct Args {
     /// Let the token inject faults
     #[arg(long)]
     allow_faults: bool,
+    /// Also serve the handlers that test the runtime
+    #[arg(long, hide = true, requires = "allow_faults")]
+    specimens: bool,
     /// No thread is ever pinned, so this changes nothing
     #[arg(long = "no-pinning", hide = true)]
     _no_pinning: bool,
@@ -91,6 +94,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         services: args.services.into_iter().collect(),
         ..Options::new(std::env::current_exe()?, dir)
     };
+    options.worker_args.extend(args.specimens.then(|| "--specimens".into()));
     args.otlp_endpoint.inspect(|endpoint| options.send_spans_to(endpoint));
     let told_to_stop = shutdown_signal();
     let mut cluster = Cluster::launch(options)?;

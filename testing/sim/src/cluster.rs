@@ -292,6 +292,7 @@ impl Cluster {
                 }
                 self.record.note(self.world.now, finished);
                 self.read_revised_tariff();
+                self.look_up_stamped_docket();
             }
         }
     }

@@ -34,6 +34,8 @@ pub enum Feature {
     FiveReplicas,
     /// Shared data, which goes on being written and read through disasters.
     Tariffs,
+    /// An index, which builds define differently. It too goes on through disasters.
+    Dockets,
 }
 
 impl Feature {
@@ -42,7 +44,7 @@ impl Feature {
         match self {
             Self::ColdStates => 0.5,
             Self::Archive => 0.4,
-            Self::Tariffs => 0.3,
+            Self::Tariffs | Self::Dockets => 0.3,
             Self::Coins | Self::Purses | Self::Diaries | Self::Lockers | Self::Tickets => 0.3,
             Self::ColdHistory | Self::CopiedDisks | Self::Spare | Self::FiveReplicas => 0.2,
         }
@@ -58,6 +60,9 @@ impl Feature {
             }
             Self::CopiedDisks => plan.add_trouble(Trouble::CopiedDisks, 4),
             Self::ColdStates => plan.add_trouble(Trouble::FullMemory, 8),
+            Self::Dockets if plan.seed.is_multiple_of(2) => {
+                plan.add_trouble(Trouble::Deployment, 8)
+            }
             Self::Spare => plan.add_trouble(Trouble::Split, 4),
             Self::FiveReplicas => {
                 plan.keepers += 2;
@@ -91,6 +96,7 @@ impl Feature {
             Self::Lockers => cluster.use_lockers(count, from, to),
             Self::Tickets => cluster.show_tickets(count, from, to),
             Self::Tariffs => cluster.use_tariffs(count, from, to),
+            Self::Dockets => cluster.use_dockets(count, from, to),
             _ => {}
         }
     }
@@ -105,6 +111,7 @@ impl Feature {
             Self::Lockers => Cluster::check_lockers,
             Self::Tickets => Cluster::check_tickets,
             Self::Tariffs => Cluster::check_tariffs,
+            Self::Dockets => Cluster::check_dockets,
             _ => |_| Ok(()),
         }
     }

@@ -10,7 +10,7 @@
 //! | `verbs`, `trouble`, `nemesis`, `clocks`, `garble` | what can be done to a cluster, and who does it at random |
 //! | `programs`, `archive`, `restores` | the production code that needs Tokio: archivers, backups and commands |
 //! | `cold_history` | a stand-in for the tasks that move history to the archive |
-//! | `workload`, `errands`, `diaries`, `tickets`, `lockers`, `purses`, `tariffs`, `operator` | what clients and an operator ask |
+//! | `workload`, `errands`, `diaries`, `tickets`, `lockers`, `purses`, `tariffs`, `dockets`, `operator` | what clients and an operator ask |
 //! | `coins`, `disasters` | the operations that lose commits, and the one workload that goes on through them |
 //! | `audit` | everything must finish, and the record must pass every check |
 //! | `excuses`, `runbook`, `lost_commits` | what the audit lets pass, and after which fault |
@@ -30,6 +30,7 @@ mod cold_history;
 mod diaries;
 mod disasters;
 mod disk;
+mod dockets;
 mod errands;
 mod excuses;
 mod exports;

@@ -237,7 +237,10 @@ impl Cluster {
 
 /// An erasure may yet take the rest from the commits of the entities that clients delete.
 fn lasting_part(commit: PastCommit) -> PastCommit {
-    match ["locker/", "tariff/", "pouch/casket"].iter().any(|it| commit.entity.starts_with(it)) {
+    match ["locker/", "tariff/", "docket/", "pouch/casket"]
+        .iter()
+        .any(|it| commit.entity.starts_with(it))
+    {
         true => PastCommit { cause: None, events: Default::default(), ..commit },
         false => commit,
     }

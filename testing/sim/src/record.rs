@@ -25,6 +25,7 @@ pub(crate) struct Record {
     pub tickets: Vec<crate::tickets::Ticket>,
     pub lockers: crate::lockers::Lockers,
     pub tariffs: crate::tariffs::Tariffs,
+    pub dockets: crate::dockets::Dockets,
     pub purses: Purses,
     pub coins: crate::coins::Coins,
     pub awaited: Vec<Option<Result<Answer, Error>>>,
@@ -144,6 +145,7 @@ impl Record {
             (Purpose::Ticket(nth), result) => self.tickets[nth].note(Moment(sent), now, result),
             (Purpose::Locker(nth), result) => self.lockers.note(nth, (Moment(sent), now), result),
             (Purpose::Tariff(nth), result) => self.tariffs.note(nth, Moment(sent), now, &result),
+            (Purpose::Docket(nth), result) => self.dockets.note(nth, now, &result),
             (Purpose::Awaited(nth), result) => self.awaited[nth] = Some(result),
             (
                 Purpose::Read(_)

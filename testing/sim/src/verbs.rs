@@ -455,7 +455,8 @@ impl Cluster {
 
     fn start_worker(&mut self, host: Host) {
         let worker = &mut self.workers[host.index() - self.plan.keepers];
-        worker.start(&mut self.world, errands::app(host));
+        let build = worker.node.build.expect("a worker has a build");
+        worker.start(&mut self.world, self.record.dockets.register(errands::app(host), build));
         let join = Change::Join(worker.node.clone());
         self.change(join);
     }

@@ -151,8 +151,10 @@ impl Cluster {
     /// Has `count` random calls start at random times between these two from now.
     pub fn load(&mut self, count: usize, from: Duration, to: Duration) {
         if self.record.coins.are_alone {
-            if self.plan.has(Feature::Tariffs) {
-                self.use_tariffs(count, from, to);
+            for feature in [Feature::Tariffs, Feature::Dockets] {
+                if self.plan.has(feature) {
+                    feature.load(self, count, from, to);
+                }
             }
             return self.mint_coins(count, from, to);
         }

@@ -54,6 +54,7 @@ with_no_disaster! {
     history_is_whole_after_it_has_left_the_disks: ColdHistory, 12;
     atomic_calls_are_strictly_serializable: Purses, 16;
     shared_reads_follow_the_order_of_commits: Tariffs, 20;
+    lookups_follow_the_order_of_commits: Dockets, 16;
     copies_of_the_disks_confirm_nothing: CopiedDisks, 15;
     five_replicas_keep_every_promise_through_two_faults_at_once: FiveReplicas, 12;
     a_split_that_copies_its_rows_to_a_spare_keeps_every_promise: Spare, 15;

@@ -13,8 +13,8 @@ from ._errors import Unavailable
 from ._handler import Handler, Input
 from ._invocation import Invocation
 from ._keepers import Keepers
-from ._operations import Key, Operation, Order, T, Time
-from ._results import Changes, Commit, Committed, ExportPage, Queried, Result, State
+from ._operations import IndexValue, Key, Operation, Order, T, Time
+from ._results import Changes, Commit, Committed, ExportPage, IndexPage, Queried, Result, State
 
 TIMEOUT_S = 30.0
 PAGE_SIZE = 1000
@@ -233,6 +233,34 @@ class Client(_BaseClient):
             if cursor is None:
                 return
 
+    def lookup(
+        self,
+        entity_type: str,
+        index: str,
+        *prefix: IndexValue,
+        start: IndexValue | None = None,
+        before: IndexValue | None = None,
+        descending: bool = False,
+        limit: int = 100,
+        cursor: str | None = None,
+        timeout: float | None = None,
+    ) -> IndexPage:
+        """A page of the entries whose first fields have the values in `prefix`.
+
+        `start` and `before` bound the next field. `cursor` is the `next` of the page before.
+        """
+        operation = _operations.lookup(
+            entity_type,
+            index,
+            prefix,
+            start=start,
+            before=before,
+            descending=descending,
+            limit=limit,
+            cursor=cursor,
+        )
+        return self._run(operation, timeout)
+
     def export(self, *types: str, timeout: float | None = None) -> Iterator[ExportPage]:
         """Yields these types' states as of one cut. After `CursorExpired`, start again."""
         cursor = None
@@ -428,6 +456,30 @@ class AsyncClient(_BaseClient):
                 yield entity
             if cursor is None:
                 return
+
+    async def lookup(
+        self,
+        entity_type: str,
+        index: str,
+        *prefix: IndexValue,
+        start: IndexValue | None = None,
+        before: IndexValue | None = None,
+        descending: bool = False,
+        limit: int = 100,
+        cursor: str | None = None,
+        timeout: float | None = None,
+    ) -> IndexPage:
+        operation = _operations.lookup(
+            entity_type,
+            index,
+            prefix,
+            start=start,
+            before=before,
+            descending=descending,
+            limit=limit,
+            cursor=cursor,
+        )
+        return await self._run(operation, timeout)
 
     async def export(self, *types: str, timeout: float | None = None) -> AsyncIterator[ExportPage]:
         cursor = None

@@ -4,6 +4,7 @@ import re
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from datetime import datetime
+from decimal import Decimal
 from typing import Any, Generic, Literal, TypeVar
 from urllib.parse import quote, urlencode
 from uuid import UUID
@@ -34,6 +35,8 @@ from ._results import (
     Commit,
     Committed,
     ExportPage,
+    IndexEntry,
+    IndexPage,
     Queried,
     SendInFlight,
     State,
@@ -44,6 +47,7 @@ Key = str | UUID
 Order = Literal["newest", "oldest"]
 Time = datetime | str | None
 """A text is in RFC 3339 form. The feed may also start at "now"."""
+IndexValue = str | int | float | Decimal
 
 _KEY_BYTES = 256
 # A keeper takes 16 KiB for the request line and the headers together.
@@ -163,9 +167,13 @@ def query(entity: str, handler: str | Handler[Any, Any], body: object) -> Operat
     name = handler if isinstance(handler, str) else handler.name
     path = f"{_entity_path(entity)}/queries/{_segment('query', name)}"
     target = f"{path}?{_query(input=_input_text(handler, body))}"
+    return Operation("GET", _unless_too_long(target, "the query's input"), decode)
+
+
+def _unless_too_long(target: str, what: str) -> str:
     if len(target) > _TARGET_BYTES:
-        raise Refused(f"the query's input makes its URL over {_TARGET_BYTES} bytes", "too_large")
-    return Operation("GET", target, decode)
+        raise Refused(f"{what} makes its URL over {_TARGET_BYTES} bytes", "too_large")
+    return target
 
 
 def get(entity: str) -> Operation[State | None]:
@@ -237,6 +245,38 @@ def list_page(
 
     query = _query(prefix=prefix, cursor=cursor, limit=10_000)
     target = f"/v1/entities/{_segment('entity type', entity_type)}?{query}"
+    return Operation("GET", target, decode, is_batchable=False)
+
+
+def lookup(
+    entity_type: str,
+    index: str,
+    prefix: Iterable[IndexValue],
+    *,
+    start: IndexValue | None,
+    before: IndexValue | None,
+    descending: bool,
+    limit: int,
+    cursor: str | None,
+) -> Operation[IndexPage]:
+    def decode(page: Answer) -> IndexPage:
+        _raise_if_problem(page)
+        entries = [IndexEntry(it["entity"], it["values"]) for it in page["entries"]]
+        return IndexPage(entries, page["next"], page["complete"], page["fields"])
+
+    def text(value: IndexValue) -> str:
+        return str(value) if isinstance(value, Decimal) else _json.encode(value)
+
+    bounds = {"from": start, "before": before}
+    query = _query(
+        prefix=f"[{','.join(map(text, prefix))}]",
+        **{name: text(it) for name, it in bounds.items() if it is not None},
+        order="desc" if descending else "asc",
+        limit=limit,
+        cursor=cursor,
+    )
+    path = f"/v1/indexes/{_segment('entity type', entity_type)}/{_segment('index', index)}"
+    target = _unless_too_long(f"{path}?{query}", "a value of the lookup")
     return Operation("GET", target, decode, is_batchable=False)
 
 

@@ -91,3 +91,20 @@ class ExportPage:
     states: dict[str, State]
     """By entity."""
     sends: list[SendInFlight]
+
+
+@dataclass(frozen=True)
+class IndexEntry:
+    entity: str
+    values: list[Any]
+    """One for each of the index's fields."""
+
+
+@dataclass(frozen=True)
+class IndexPage:
+    entries: list[IndexEntry]
+    next: str | None
+    """The next page's cursor. A page may be short, or even empty, and still have one."""
+    complete: bool
+    """If false, the index has yet to be filled, and entities may be missing."""
+    fields: list[str]

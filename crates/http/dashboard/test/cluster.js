@@ -60,7 +60,7 @@ export class LocalCluster {
   async start() {
     await this.service.start();
     const services = ['bank', 'risk'].flatMap((name) => ['--service', `${name}=http://127.0.0.1:${this.service.port}`]);
-    const flags = ['--dir', this.folder, '--port', '0', '--workers', '8', '--copies', '2', '--allow-faults'];
+    const flags = ['--dir', this.folder, '--port', '0', '--workers', '8', '--copies', '2', '--allow-faults', '--specimens'];
     this.#children.push(spawn(process.env.TWINRUN ?? '', ['dev', ...flags, ...services], { stdio: ['ignore', 'ignore', 'inherit'] }));
     const manifest = join(this.folder, 'cluster.json');
     await until(() => existsSync(manifest));

@@ -99,6 +99,21 @@ scenario('a healthy cluster says that payments go through', async () => {
   });
 });
 
+scenario('an index is searched in pages, and its entries lead to their entities', async () => {
+  const merchant = `${MARKUP}, Ltd`;
+  for (let at = 0; at < 30; at++) await cluster.call(`entities/slip/s${at}/file`, { merchant, status: 'paid', at });
+  await page.selectOption('#index-name', 'slip/by_merchant');
+  await page.fill('#index-prefix', `${JSON.stringify(merchant)}, paid`);
+  await page.fill('#index-from', '5');
+  await page.click('#search button');
+  await shows('#entries tr:nth-child(2)', 'slip/s29');
+  await page.click('#entries >> text=Next page');
+  await shows('#entries tr:last-child', 'slip/s5');
+  assert.equal(await page.locator('#entries tr').count(), 6);
+  await page.click('#entries >> text=slip/s7');
+  await shows('#found', '"at":7');
+});
+
 function stranger() {
   const headers = { authorization: 'Bearer wrong', 'idempotency-key': 'k' };
   return fetch(`${cluster.nodes[1].http}/v1/entities/account/a/deposit`, { method: 'POST', headers, body: '{}' }).then((answer) => answer.text());

@@ -18,7 +18,7 @@ fn times(page: &Value) -> Vec<i64> {
 
 fn file(rig: &Rig, merchant: &str, status: &str, at: i64) {
     let slip = json!({"merchant": merchant, "status": status, "at": at});
-    rig.invoke(&format!("slip/{merchant}{at}/file"), status, slip).ok();
+    rig.invoke(&format!("slip/{merchant}.{at}/file"), status, slip).ok();
 }
 
 #[test]
@@ -45,7 +45,7 @@ fn pages_of_a_lookup_outlast_a_split_and_a_failover() {
         rig.get(&path(&[&asked[..], &cursor].concat())).ok()
     };
     let first = page(&rig, &Value::Null);
-    assert_eq!(first["entries"][0], json!({"entity": "slip/m29", "values": ["m", "paid", 29]}));
+    assert_eq!(first["entries"][0], json!({"entity": "slip/m.29", "values": ["m", "paid", 29]}));
     cli::run(&rig, 0, "shard split 0 --at 32768");
     let second = page(&rig, &first["next"]);
     rig.cluster.kill(&rig.keepers.remove(0)).unwrap();
@@ -57,7 +57,7 @@ fn pages_of_a_lookup_outlast_a_split_and_a_failover() {
 
     let lines =
         cli::run(&rig, 0, "lookup slip by_merchant m2 open --from -1 --before 9 --desc --limit 2");
-    assert_eq!(lines, "slip/m28\t\"m2\"\t\"open\"\t8\nslip/m27\t\"m2\"\t\"open\"\t7\n");
+    assert_eq!(lines, "slip/m2.8\t\"m2\"\t\"open\"\t8\nslip/m2.7\t\"m2\"\t\"open\"\t7\n");
     assert_eq!(cli::run(&rig, 0, "lookup slip by_merchant --json").lines().count(), 90);
 }
 

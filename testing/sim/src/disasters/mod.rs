@@ -1,6 +1,6 @@
 //! The operations that lose commits, each in the middle of the coins' journeys.
 //!
-//! The tariffs go on too, and the other workloads rest. All their work has ended before, so the audit still holds them to
+//! The tariffs and the dockets go on too, and the other workloads rest. All their work has ended before, so the audit still holds them to
 //! every answer that they were given.
 
 mod aftermath;
@@ -88,7 +88,8 @@ impl Cluster {
         self.mend(care)?;
         (self.record.coins.leeway, self.record.coins.are_alone) = Default::default();
         self.outwait_doubted_tickets();
-        self.check_tariffs_after_disaster()
+        self.check_tariffs_after_disaster()?;
+        self.check_dockets_after_disaster()
     }
 
     /// Coins travel under a few troubles, all of which have ended when it returns.

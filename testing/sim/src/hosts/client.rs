@@ -36,6 +36,7 @@ pub enum Purpose {
     Ticket(usize),
     Locker(usize),
     Tariff(usize),
+    Docket(usize),
     Coin(usize, crate::coins::Way),
     /// The order with this number among the purses.
     Payment(usize),

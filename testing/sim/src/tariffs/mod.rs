@@ -195,7 +195,7 @@ impl Cluster {
     }
 
     /// `None` if the entity is deleted.
-    fn last_state<S: DeserializeOwned + Default>(
+    pub(crate) fn last_state<S: DeserializeOwned + Default>(
         &mut self,
         entity: Entity,
     ) -> Result<Option<S>, Failure> {
@@ -205,7 +205,7 @@ impl Cluster {
             Ok(Answer::State(Some(record))) => {
                 serde_json::from_slice(&record.value).map(Some).map_err(|it| wrong(it.to_string()))
             }
-            other => Err(unfinished(other, "a tariff or a shopper cannot be read")),
+            other => Err(unfinished(other, "a last state cannot be read")),
         }
     }
 

@@ -17,6 +17,10 @@ pub fn assert_agreed(site: &Site, export: &Export) {
     for (coin, pouches) in books::places(export) {
         expected.extend(pouches.into_iter().map(|pouch| (format!("{coin:?}"), pouch)));
     }
+    // A late outcome or posting can leave a coin in a deleted pouch, which has no entries.
+    let deleted =
+        Vec::from_iter(export.all("entity").into_iter().filter(|it| it["deleted"] == true));
+    expected.retain(|(_, pouch)| deleted.iter().all(|it| it["entity"] != **pouch));
     assert!(expected.len() > 100);
     for lookup in [ascending.clone(), ascending.descending()] {
         let mut pages = vec![page(site, &lookup, None)];
