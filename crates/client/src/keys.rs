@@ -58,7 +58,7 @@ fn resolve(question: Question, stored: &Answer) -> Result<Question, Error> {
     Ok(match (question, stored) {
         (Question::Invoke(request), Answer::Unused) => {
             let key = portable_key(request.idempotency_key().unwrap_or_default())?;
-            let Request { subject, handler, body, trace } = request.decode();
+            let Request { subject, handler, body, trace, .. } = request.decode();
             let mut portable = EncodedRequest::of_call(subject.entity, key, &handler, &body);
             portable.set_token(request.token().copied());
             Question::Invoke(portable.traced(trace.as_deref()))

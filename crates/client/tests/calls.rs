@@ -351,6 +351,19 @@ fn a_refusal_is_believed_only_once_every_send_is_known_to_have_started_nothing()
     }
 }
 
+/// On a slow cluster the second send arrives while the first one's refusal is being logged.
+#[test]
+fn bad_input_is_refused_though_a_second_send_was_taken_for_a_repeat() {
+    let mut rig = Rig::new();
+    let call = rig.submit(deposit(5));
+    rig.wait(SECOND * 3 / 4);
+    assert_eq!(rig.resent(&call), [link(0)]);
+    rig.reply(0, &call, Reply::refused(Refusal::BadRequest, "no".into()));
+    assert!(rig.result().is_none());
+    rig.reply(0, &call, prove(Unused { id: deposit(5).request().id(), nonce: Seal::default() }));
+    assert_eq!(rig.outcome(), Err(Error::bad_request("no")));
+}
+
 /// A new client guesses a leader, and often hears of the real one before its guess is answered.
 #[test]
 fn a_keeper_that_the_call_has_left_still_answers_for_its_own_send() {

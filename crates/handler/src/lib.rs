@@ -37,7 +37,7 @@ pub mod author {
     pub use futures_util::future::{join, join_all, try_join, try_join_all};
     pub use twinrun_proto::effect::{EffectId, EffectKey, Setback};
     pub use twinrun_proto::timer::TimerId;
-    pub use twinrun_proto::{Entity, Timestamp, limits};
+    pub use twinrun_proto::{Entity, Timestamp, TokenId, limits};
 
     pub use crate::app::App;
     pub use crate::context::{Context, DAY, HOUR, MINUTE, SECOND, Sent, race};

@@ -11,7 +11,7 @@ use twinrun_proto::outcome::Refusal;
 
 use crate::response::{self, Json, Response};
 
-const INVALID_TOKEN: &str = "the bearer token is not valid";
+const INVALID_TOKEN: &str = "the bearer token is not valid, or has expired";
 
 /// What went wrong, for programs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

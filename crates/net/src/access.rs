@@ -7,7 +7,7 @@ use twinrun_proto::NodeId;
 
 use crate::config::Config;
 use crate::tls::{Credentials, Https};
-use crate::{Identity, Rights, TokenDigest};
+use crate::{Grant, Identity, Rights, TokenDigest};
 
 #[derive(Clone)]
 pub(crate) struct Access {
@@ -31,9 +31,13 @@ impl Access {
         self.https.as_ref().unwrap_or(&self.credentials.https)
     }
 
+    pub fn grants(&self) -> impl Iterator<Item = &Grant> {
+        self.config.iter().flat_map(|config| &config.tokens)
+    }
+
     pub fn rights_of(&self, token: TokenDigest) -> Option<&Arc<Rights>> {
-        let grants = self.config.iter().flat_map(|config| &config.tokens);
-        let all = grants.filter(|grant| grant.sha256 == token).map(|grant| &grant.rights);
+        let grants = self.grants().filter(|it| it.sha256 == token && !it.has_expired());
+        let all = grants.map(|grant| &grant.rights);
         all.reduce(
             |widest, rights| if rights.scope.includes(widest.scope) { rights } else { widest },
         )

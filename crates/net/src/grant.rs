@@ -1,5 +1,7 @@
 //! A token's entry in the configuration.
 
+use std::time::SystemTime;
+
 use serde::Deserialize;
 use twinrun_proto::names::{check_handler_name, check_identifier};
 use twinrun_proto::token::NAME_BYTES;
@@ -13,6 +15,8 @@ pub struct Grant {
     name: Name,
     pub sha256: TokenDigest,
     pub rights: std::sync::Arc<Rights>,
+    /// Each keeper goes by its own clock.
+    pub expires: Option<SystemTime>,
 }
 
 #[derive(Deserialize)]
@@ -23,15 +27,19 @@ struct WrittenGrant {
     scope: Scope,
     sha256: TokenDigest,
     handlers: Option<Vec<Name>>,
+    expires: Option<toml::value::Datetime>,
 }
 
 impl TryFrom<WrittenGrant> for Grant {
     type Error = String;
 
     fn try_from(
-        WrittenGrant { name, scope, sha256, handlers }: WrittenGrant,
+        WrittenGrant { name, scope, sha256, handlers, expires }: WrittenGrant,
     ) -> Result<Self, String> {
-        Self::new(&name.unwrap_or_else(|| scope.to_string()), scope, sha256, handlers)
+        let expires = expires.map(|it| humantime::parse_rfc3339(&it.to_string())).transpose();
+        let expires = expires.map_err(|_| "write `expires` in UTC, as in 2030-01-31T00:00:00Z")?;
+        let grant = Self::new(&name.unwrap_or_else(|| scope.to_string()), scope, sha256, handlers)?;
+        Ok(Self { expires, ..grant })
     }
 }
 
@@ -56,7 +64,12 @@ impl Grant {
                 .try_for_each(|it| check_handler_name(it))
                 .map_err(|bad| bad.to_string())?;
         }
-        Ok(Self { name: name.into(), sha256, rights: Rights { token, scope, handlers }.into() })
+        let rights = Rights { token, scope, handlers }.into();
+        Ok(Self { name: name.into(), sha256, rights, expires: None })
+    }
+
+    pub(crate) fn has_expired(&self) -> bool {
+        self.expires.is_some_and(|end| end <= SystemTime::now())
     }
 
     /// For a token that is named after its scope, and has all of that scope.
@@ -79,8 +92,10 @@ impl Grant {
             )
         });
         let handlers = handlers.unwrap_or_default();
+        let expires = self.expires.map(humantime::format_rfc3339_seconds);
+        let expires = expires.map(|end| format!("expires = {end}\n")).unwrap_or_default();
         format!(
-            "\n[[tokens]]\nscope = \"{scope}\"\nsha256 = \"{sha256}\"\nname = \"{name}\"\n{handlers}"
+            "\n[[tokens]]\nscope = \"{scope}\"\nsha256 = \"{sha256}\"\nname = \"{name}\"\n{expires}{handlers}"
         )
     }
 }
@@ -91,6 +106,8 @@ fn an_entry_is_read_as_it_was_written_and_a_senseless_limit_is_refused() {
     let handlers = Some(vec!["account/transfer".into()]);
     let grant = Grant::new("checkout", Scope::Invoke, TokenDigest::of("abc"), handlers).unwrap();
     assert_eq!(grant.rights.token.as_str(), "checkout:ba7816");
+    let grant = Grant { expires: humantime::parse_rfc3339("2020-01-31T00:00:00Z").ok(), ..grant };
+    assert!(grant.has_expired());
     let text = grant.render();
     assert_eq!(parse(&text).unwrap(), grant);
     let unnamed = parse(&text.replace("name = \"checkout\"", "")).unwrap();
@@ -100,6 +117,8 @@ fn an_entry_is_read_as_it_was_written_and_a_senseless_limit_is_refused() {
         ("\"account/transfer\"", "", "is empty"),
         ("account/", "", "TYPE/HANDLER"),
         ("transfer", "*", "TYPE/HANDLER"),
+        ("T00:00:00Z", "", "in UTC"),
+        ("00Z", "00+01:00", "in UTC"),
         ("checkout", "check out", "token name"),
         ("checkout", &"c".repeat(33), "32 bytes"),
     ] {

@@ -46,7 +46,7 @@ pub(crate) struct Hello {
 /// The answer to a [`Hello`]. An error gives the reason for refusing it.
 pub(crate) type Welcome = Result<(), String>;
 /// The refusal in a [`Welcome`] for a token that the keeper's configuration does not list.
-pub(crate) const UNKNOWN_TOKEN: &str = "the token is not one of this cluster's";
+pub(crate) const UNKNOWN_TOKEN: &str = "the token is not one of this cluster's, or has expired";
 
 pub(crate) async fn write(
     stream: &mut Stream,

@@ -141,10 +141,12 @@ impl Folder {
         name: &str,
         scope: Scope,
         handlers: Option<Vec<Name>>,
+        expires: Option<std::time::SystemTime>,
     ) -> anyhow::Result<Grant> {
         let token = Token::generate();
-        let grant =
+        let mut grant =
             Grant::new(name, scope, token.digest(), handlers).map_err(|why| anyhow!(why))?;
+        grant.expires = expires;
         let _lock = self.lock()?;
         let path = self.token_file(name);
         ensure!(!exists(&path)?, "{} exists; choose another name", path.display());

@@ -6,7 +6,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
 use tokio::sync::watch;
@@ -14,13 +14,14 @@ use tokio::sync::watch;
 use crate::access::Access;
 use crate::config::{Config, FOUNDING};
 use crate::tls::{self, Credentials};
-use crate::{Identity, files, withdrawals};
+use crate::{Grant, Identity, files, withdrawals};
 
 const POLL: Duration = Duration::from_secs(1);
 const SETTLING: Duration = Duration::from_millis(200);
 /// An editor or a copy empties a file before it writes it, and may stall in between.
 const EMPTY_WHILE_SAVED: Duration = Duration::from_secs(10);
 const WARNING_DAYS: i64 = 30;
+const TOKEN_WARNING: Duration = Duration::from_secs(7 * 86_400);
 const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 const KEEPING: &str = "keeping the earlier credentials and configuration";
 
@@ -76,14 +77,21 @@ impl Files {
         self.note(&access);
         let (publish, access) = watch::channel(Arc::new(access));
         let follow = move || {
-            let mut next_warning = Instant::now();
+            let (mut next_warning, mut expired) = (Instant::now(), Vec::new());
             while !publish.is_closed() {
                 if next_warning <= Instant::now() {
                     warn_of_expiry(&publish.borrow().credentials.identity);
+                    publish.borrow().grants().for_each(warn_of_token_expiry);
                     next_warning += WARNING_INTERVAL;
                 }
                 std::thread::sleep(POLL);
                 reload(&mut all, &publish, |access| self.note(access));
+                // This has every open link checked again, which closes those of the expired tokens.
+                publish.send_if_modified(|access| {
+                    let now = access.grants().filter(|it| it.has_expired()).map(|it| it.sha256);
+                    let earlier = std::mem::replace(&mut expired, now.collect());
+                    earlier != expired
+                });
             }
         };
         std::thread::Builder::new().name("reload".into()).spawn(follow)?;
@@ -239,5 +247,13 @@ fn warn_of_expiry(own: &Identity) {
     let days = (own.expires - time::OffsetDateTime::now_utc().unix_timestamp()) / 86_400;
     if days < WARNING_DAYS {
         tracing::warn!(days, "this node's certificate expires soon; run `twinrun init renew`");
+    }
+}
+
+fn warn_of_token_expiry(grant: &Grant) {
+    let left = grant.expires.and_then(|end| end.duration_since(SystemTime::now()).ok());
+    if let Some(left) = left.filter(|it| *it < TOKEN_WARNING) {
+        let (token, hours) = (grant.rights.token.as_str(), left.as_secs() / 3600);
+        tracing::warn!(token, hours, "a token expires soon; run `twinrun init token`");
     }
 }

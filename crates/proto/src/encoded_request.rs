@@ -5,16 +5,17 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use crate::cursor::{Cursor, Put};
+use crate::cursor::{Cursor, Put, as_text};
 use crate::dated::{KeyId, date_of};
 use crate::effect::LookupBody;
 use crate::request::{Origin, Purpose, Request};
+use crate::request_tail::TailRef;
 use crate::stream::{SendId, StreamId};
 use crate::time::Date;
 use crate::{Entity, InvocationId, Seal, TokenId, codec};
 
 /// A payment's request fits, and so takes one allocation in all.
-const INLINE_BYTES: usize = 152;
+const INLINE_BYTES: usize = 184;
 
 /// A shared handle on the encoding of a [`Request`], and on every hash that is taken of it.
 ///
@@ -104,7 +105,7 @@ const CLIENT: [u8; 1] = [0];
 
 impl EncodedRequest {
     pub fn new(request: &Request) -> Self {
-        Self::read(&codec::encode(request), None).expect("it was just encoded")
+        Self::read(&codec::encode(request)).expect("it was just encoded")
     }
 
     /// A client's request, newly sealed.
@@ -153,7 +154,7 @@ impl EncodedRequest {
     /// `None` unless these are exactly the bytes that the codec writes for some request. It would
     /// also read a number that is spelled at needless length, but the copies would then encode the
     /// request otherwise, and find that it fails its seal.
-    fn read(encoded: &[u8], token: Option<TokenId>) -> Option<Self> {
+    fn read(encoded: &[u8]) -> Option<Self> {
         let (start, mut rest) = (Cursor(encoded), Cursor(encoded));
         let entity = rest.text()?;
         let (source, origin_bytes) = if rest.skip(CLIENT) {
@@ -173,12 +174,13 @@ impl EncodedRequest {
         let (entity_and_origin, seal) = (rest.since(start), Seal(rest.word()?));
         let (subject_bytes, after_subject) = (rest.since(start).len(), rest);
         let (handler, body) = (rest.text()?, rest.bytes()?);
-        let (call, trace) = (rest.since(after_subject), rest.optional_text()?);
+        let (call, tail) = (rest.since(after_subject), TailRef::read(&mut rest)?);
+        let token = tail.caller()?.map(|it| it.id);
+        tail.trace.map_or(Some(""), as_text)?;
 
         let strings = [entity.len(), handler.len(), body.len()].map(encoded_length);
-        let trace_bytes = 1 + trace.map_or(0, |trace| encoded_length(trace.len()));
         let due_bytes =
-            strings.iter().sum::<usize>() + origin_bytes + size_of::<Seal>() + trace_bytes;
+            strings.iter().sum::<usize>() + origin_bytes + size_of::<Seal>() + tail.encoded_bytes();
         (encoded.len() == due_bytes).then(|| {
             let is_intact = match source.sort {
                 Sort::Query => seal == Request::seal_of_encoded_query(entity_and_origin, call),
@@ -227,13 +229,10 @@ impl EncodedRequest {
     /// The same with another `traceparent`, which no seal covers.
     #[must_use]
     pub fn traced(&self, trace: Option<&str>) -> Self {
-        let mut traced = Self::new(&Request { trace: trace.map(Into::into), ..self.decode() });
-        traced.set_token(self.token().copied());
-        traced
+        Self::new(&Request { trace: trace.map(Into::into), ..self.decode() })
     }
 
-    /// The token that its caller showed. It is no part of the request, so any token can repeat a
-    /// request, and workers are not sent it.
+    /// The token that its caller showed.
     #[inline]
     pub fn token(&self) -> Option<&TokenId> {
         self.0.token.as_ref()
@@ -242,7 +241,16 @@ impl EncodedRequest {
     /// A keeper believes this only from another keeper. On a client's link it sets the link's own token.
     #[inline]
     pub fn set_token(&mut self, token: Option<TokenId>) {
-        Arc::make_mut(&mut self.0).token = token;
+        let mut rest = self.tail();
+        let before_tail = self.bytes().len() - rest.0.len();
+        let tail = TailRef::read(&mut rest).expect("it was checked on arrival");
+        let mut encoded = SmallVec::<[u8; 128]>::new();
+        let put = |out: &mut Vec<u8>| tail.called_by(token.as_ref()).put(out);
+        codec::with_written(put, |it| encoded.extend_from_slice(it));
+        let parts = Arc::make_mut(&mut self.0);
+        parts.bytes.truncate(before_tail);
+        parts.bytes.extend_from_slice(&encoded);
+        parts.token = token;
     }
 
     /// Names a handler together with its entity's type, whatever the build.
@@ -359,9 +367,18 @@ impl EncodedRequest {
     }
 
     pub fn trace(&self) -> Option<&str> {
+        as_text(TailRef::read(&mut self.tail())?.trace?)
+    }
+
+    fn before_tail(&self) -> &[u8] {
+        self.tail().since(Cursor(self.bytes()))
+    }
+
+    #[inline]
+    fn tail(&self) -> Cursor<'_> {
         let mut rest = self.after_subject();
-        let (_handler, _body) = (rest.bytes()?, rest.bytes()?);
-        rest.optional_text()?
+        let (_handler, _body) = (rest.bytes(), rest.bytes());
+        rest
     }
 
     /// The service that it asks, if it is the lookup of an unknown effect.
@@ -413,37 +430,32 @@ impl EncodedRequest {
     }
 }
 
+/// A request is the same whichever token sends it.
 impl PartialEq for EncodedRequest {
     fn eq(&self, other: &Self) -> bool {
-        self.bytes() == other.bytes()
+        self.before_tail() == other.before_tail() && self.trace() == other.trace()
     }
 }
 
 impl Eq for EncodedRequest {}
 
-/// On a link it has its length in front, so that it can be taken in one piece. Its token follows.
+/// On a link it has its length in front, so that it can be taken in one piece.
 impl Serialize for EncodedRequest {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        struct Whole<'a>(&'a [u8]);
-        impl Serialize for Whole<'_> {
-            fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-                to.serialize_bytes(self.0)
-            }
-        }
-        (Whole(self.bytes()), self.token()).serialize(to)
+        to.serialize_bytes(self.bytes())
     }
 }
 
 impl<'a> Deserialize<'a> for EncodedRequest {
     fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
-        let (encoded, token) = Deserialize::deserialize(from)?;
-        let read = Self::read(encoded, token);
+        let read = Self::read(Deserialize::deserialize(from)?);
         read.ok_or_else(|| serde::de::Error::custom("a request is malformed"))
     }
 }
 
 /// How long a string of this many bytes is once it is encoded, with its length in front.
-fn encoded_length(bytes: usize) -> usize {
+#[inline]
+pub(crate) fn encoded_length(bytes: usize) -> usize {
     bytes + (bytes | 1).ilog2() as usize / 7 + 1
 }
 
@@ -504,7 +516,11 @@ mod tests {
     #[test]
     fn it_is_read_only_if_the_copies_would_judge_its_seal_alike() {
         let entity = Entity::new("account", "ann").unwrap();
-        let sound = EncodedRequest::of_call(entity, "key", "pay", b"1").traced(Some("00"));
+        let mut sound = EncodedRequest::of_call(entity, "key", "pay", b"1").traced(Some("00"));
+        sound.set_token(TokenId::decoded("an-earlier-one:3fa9c1"));
+        sound.set_token(TokenId::decoded("shop:3fa9c1"));
+        assert!(sound.decode().caller.is_some_and(|it| it.is_intact() && it.id.name() == "shop"));
+        assert_eq!(sound.trace(), Some("00"));
         let bytes = sound.bytes();
         assert_eq!(codec::decode::<EncodedRequest>(&codec::encode(&sound)).unwrap().bytes(), bytes);
         for at in 0..bytes.len() {
@@ -512,7 +528,7 @@ mod tests {
             let (removed, lengthened) = (vec![], vec![bytes[at] | 0x80, 0]);
             for replacement in flipped.chain([removed, lengthened, vec![bytes[at], 0]]) {
                 let damaged = [&bytes[..at], &replacement, &bytes[at + 1..]].concat();
-                let Some(read) = EncodedRequest::read(&damaged, None) else { continue };
+                let Some(read) = EncodedRequest::read(&damaged) else { continue };
                 assert_eq!(codec::encode(&read.decode()), damaged);
                 assert_eq!(read.is_intact(), read.decode().is_intact());
             }

@@ -61,6 +61,7 @@ pub mod proof;
 pub mod quorum;
 pub mod reach;
 pub mod request;
+pub mod request_tail;
 pub mod retention;
 pub mod sample;
 pub mod seal;

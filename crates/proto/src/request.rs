@@ -7,10 +7,11 @@ use crate::dated::{KeyId, date_of};
 use crate::effect::EffectKey;
 use crate::stream::{Epoch, SendId, StreamId};
 use crate::timer::TimerId;
+use crate::token::SealedToken;
 use crate::{Entity, InvocationId, Name, Seal, ShardId, Timestamp};
 
-/// One invocation of a handler.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One invocation of a handler. [`request_tail`](crate::request_tail) has its encoding.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
     pub subject: Subject,
     pub handler: Name,
@@ -18,6 +19,8 @@ pub struct Request {
     pub body: Bytes,
     /// The caller's W3C `traceparent`. It is outside every seal and digest, so it cannot diverge.
     pub trace: Option<Box<str>>,
+    /// The token that a client showed. It is outside the request's seal, so any token can repeat a request.
+    pub caller: Option<SealedToken>,
 }
 
 /// All that the log needs to know of a request.
@@ -163,7 +166,7 @@ pub struct Bounce {
 impl Request {
     pub fn new(entity: Entity, origin: Origin, handler: Name, body: Bytes) -> Self {
         let seal = Self::seal_of(&entity, &origin, &handler, &body);
-        Self { subject: Subject { entity, origin, seal }, handler, body, trace: None }
+        Self { subject: Subject { entity, origin, seal }, handler, body, trace: None, caller: None }
     }
 
     pub fn is_intact(&self) -> bool {

@@ -14,6 +14,24 @@ use crate::{MachineId, Seal};
 pub struct Timestamp(#[serde(with = "crate::word")] pub u64);
 
 impl Timestamp {
+    pub fn from_unix_seconds(seconds: u64) -> Self {
+        Self::default() + Duration::from_secs(seconds)
+    }
+
+    pub fn unix_seconds(self) -> u64 {
+        (self - Self::default()).as_secs()
+    }
+
+    /// The first later time that is a whole number of periods after the epoch. For a day, that is the
+    /// next midnight in UTC.
+    ///
+    /// # Panics
+    /// If the period is under a microsecond.
+    #[must_use]
+    pub fn next_multiple_of(self, period: Duration) -> Self {
+        Self(self.0 - self.0 % (Self::default() + period).0) + period
+    }
+
     /// Whether two machines' readings are close enough for either to be believed.
     pub fn is_near(self, other: Self) -> bool {
         Duration::from_micros(self.0.abs_diff(other.0)) <= crate::limits::CLOCK_SKEW

@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::Seal;
 use crate::cursor::as_text;
 
 /// How every token begins.
@@ -43,6 +44,31 @@ impl TokenId {
     #[inline]
     pub fn as_str(&self) -> &str {
         as_text(&self.bytes[..self.length.into()]).expect("it was copied from a text")
+    }
+
+    /// The token's name, such as `checkout`, which the token that replaces it may have too.
+    pub fn name(&self) -> &str {
+        self.as_str().rsplit_once(':').map_or(self.as_str(), |(name, _)| name)
+    }
+}
+
+/// The token of a request's caller, sealed by the keeper that checked it.
+///
+/// The request's own seal cannot cover it, as any token may repeat a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedToken {
+    pub id: TokenId,
+    pub seal: Seal,
+}
+
+impl SealedToken {
+    #[inline]
+    pub fn new(id: TokenId) -> Self {
+        Self { id, seal: Seal::of_bytes(id.as_str().as_bytes()) }
+    }
+
+    pub fn is_intact(&self) -> bool {
+        *self == Self::new(self.id)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use twinrun_ledger::Amount;
-use twinrun_sdk::{App, Context, Key, Result, join_all};
+use twinrun_sdk::{App, Context, Key, Result, TokenId, join_all};
 
 use crate::{Specimen, drifting, harmful, sound};
 
@@ -19,7 +19,24 @@ pub enum Extra {
 }
 
 pub fn add_to(app: App) -> App {
-    app.public("give", give).internal("receive", receive)
+    app.public("give", give)
+        .internal("receive", receive)
+        .public("sign", sign)
+        .internal("sign_alone", sign_alone)
+}
+
+/// Gives the caller's token as it and any callee see it.
+async fn sign(cx: Context<Specimen>, callee: Option<Key>) -> Result<Vec<Option<TokenId>>> {
+    let mut seen = vec![cx.caller()];
+    if let Some(callee) = callee {
+        cx.sleep(std::time::Duration::from_millis(1)).await;
+        seen.extend(cx.call(&callee, sign_alone, ()).await?);
+    }
+    Ok(seen)
+}
+
+async fn sign_alone(cx: Context<Specimen>, (): ()) -> Result<[Option<TokenId>; 1]> {
+    Ok([cx.caller()])
 }
 
 /// Gives each of these entities a token, so all entities' `given` and `received` add up to the same.

@@ -3,6 +3,7 @@
 //! It only writes files in one folder. Running nodes notice when their copies are replaced.
 
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
 use twinrun_net::config::{DEFAULT_COPIES, Founder, KEEPER_PORT, split_address};
@@ -82,6 +83,9 @@ enum Later {
         /// Allow nothing but this handler or query, and those named with it. Repeatable
         #[arg(long = "handler", value_name = "TYPE/HANDLER")]
         handlers: Option<Vec<twinrun_proto::Name>>,
+        /// How long it lasts, such as 90d or 8h, and at most 10 years [default: for ever]
+        #[arg(long, value_name = "TIME", value_parser = token_life)]
+        expires_in: Option<Duration>,
         #[command(flatten)]
         place: NodeSite,
     },
@@ -123,11 +127,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Some(Later::Worker { names, issuing }) => {
             names.iter().try_for_each(|name| issuing.issue(Role::Worker, name, &[]))
         }
-        Some(Later::Token { name, scope, handlers, place }) => {
+        Some(Later::Token { name, scope, handlers, expires_in, place }) => {
             let folder = place.folder();
-            let id = folder.add_token(&name, scope, handlers)?.rights.token;
+            let expires = expires_in.map(|life| SystemTime::now() + life);
+            let id = folder.add_token(&name, scope, handlers, expires)?.rights.token;
             println!("wrote {}", folder.token_file(&name).display());
             println!("Commits and the audit log will name it {id}.");
+            if let Some(end) = expires {
+                println!("It expires at {}.", humantime::format_rfc3339_seconds(end));
+            }
             println!("Copy {} to every keeper.", folder.config_file().display());
             Ok(())
         }
@@ -203,6 +211,13 @@ fn create(args: &Args) -> anyhow::Result<()> {
 pub fn replica_count(text: &str) -> Result<usize, String> {
     let count = text.parse().unwrap_or(0);
     Replicas::check_size(count).map(|()| count)
+}
+
+fn token_life(text: &str) -> anyhow::Result<Duration> {
+    const LONGEST: Duration = Duration::from_secs(3653 * 86_400);
+    let life = humantime::parse_duration(text)?;
+    ensure!((Duration::from_secs(1)..=LONGEST).contains(&life), "give from 1 second to 10 years");
+    Ok(life)
 }
 
 fn founder((n, text): (usize, &String)) -> Founder {

@@ -637,7 +637,13 @@ fn a_handler_that_cannot_end_fails() {
     };
     assert_fails(twice, "waits for ever");
     assert_fails(async |_: Cx, ()| std::future::pending::<Result<()>>().await, "waits for ever");
-    assert_fails(async |cx: Cx, ()| Ok((cx.sleep(HOUR).await, 0).1), "ran for over 60s");
+    assert_fails(async |cx: Cx, ()| Ok((cx.sleep(HOUR).await, 0).1), "set a timer with send_after");
+    let doze = async |cx: Cx, ()| {
+        race(cx.sleep(HOUR), cx.sleep(45 * SECOND)).await;
+        cx.sleep(45 * SECOND).await;
+        Ok(())
+    };
+    assert_fails(doze, "ran for over 60s");
     let spin = |task: &mut std::task::Context| {
         task.waker().wake_by_ref();
         std::task::Poll::<Result<()>>::Pending

@@ -69,7 +69,8 @@ fn app() -> App {
         .public("clock", async |cx: Cx, _: u64| Ok(cx.now()))
         .public("nap", async |cx: Cx, seconds| {
             let _turn = cx.state().await;
-            cx.sleep(Duration::from_secs(seconds)).await;
+            // A plain sleep past the limit would fail at once.
+            _ = cx.timeout(Duration::from_secs(seconds), std::future::pending::<()>()).await;
             Ok(())
         })
         .outcome("heard", hear)

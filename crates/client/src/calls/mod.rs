@@ -422,7 +422,8 @@ impl<T> Calls<T> {
                         self.full_entities.note_ended(call);
                     }
                 }
-                open.judge_statement(now, statement, source)
+                let next = open.judge_idle_repeat(link, &statement);
+                next.unwrap_or_else(|| open.judge_statement(now, statement, source))
             }
             Destination::Leader(ours) if self.routes.may_be_halves(shard, ours) => {
                 return self.await_split(now, link, number);

@@ -211,11 +211,31 @@ impl<T> Open<T> {
     /// Takes every reply whose seal holds. Even a keeper that the call has left knows what became of
     /// the sends that it got.
     pub fn note_reply(&mut self, link: NodeId, reply: &Reply) {
-        if has_started_nothing(reply)
-            && let Some(send) = self.live_sends.iter().position(|it| *it == link)
-        {
+        if has_started_nothing(reply) {
+            self.note_started_nothing(link);
+        }
+    }
+
+    fn note_started_nothing(&mut self, link: NodeId) {
+        if let Some(send) = self.live_sends.iter().position(|it| *it == link) {
             self.live_sends.swap_remove(send);
         }
+    }
+
+    /// A send that arrives while the refusal of an earlier one is being logged is taken for a repeat,
+    /// and then finds its key unused. `None` if the statement is not such an answer.
+    #[inline]
+    pub fn judge_idle_repeat(&mut self, link: NodeId, statement: &ClientStatement) -> Option<Next> {
+        let (ClientStatement::Unused(unused), Ask::Invoke(request)) = (statement, &self.call.ask)
+        else {
+            return None;
+        };
+        if unused.id != request.id() {
+            return None;
+        }
+        self.note_started_nothing(link);
+        let is_awaited = self.held_refusal.is_some() || !self.live_sends.is_empty();
+        Some(if is_awaited { self.judge_held_refusal() } else { Next::Retry })
     }
 
     /// Takes a reply of the keeper that the call waits for, after [`Self::note_reply`].

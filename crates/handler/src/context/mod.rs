@@ -17,7 +17,7 @@ use rand::distr::{Distribution, StandardUniform};
 pub use sends::Sent;
 use serde::Serialize;
 pub use tasks::race;
-use twinrun_proto::{Entity, Timestamp};
+use twinrun_proto::{Entity, Timestamp, TokenId};
 
 pub(crate) use self::handler::Infallible;
 pub use self::handler::{Handler, Posting};
@@ -64,6 +64,16 @@ impl<S: State> Context<S> {
     /// The caller's idempotency key. Only invocations by clients have one.
     pub fn idempotency_key(&self) -> Option<&str> {
         self.runtime.idempotency_key()
+    }
+
+    /// The token with which a client made this invocation or query. Its [name](TokenId::name) can tell
+    /// an approver from a maker.
+    ///
+    /// The callee of an atomic call has its caller's. A send, a timer, a bounce and an effect's outcome
+    /// have none, so pass it in their input. If two tokens send one request, it is the one that the
+    /// commit's history names.
+    pub fn caller(&self) -> Option<TokenId> {
+        self.runtime.caller()
     }
 
     /// Waits for the entity's turn, and gives its state.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use twinrun_proto::Timestamp;
 use twinrun_proto::timer::TimerId;
 
 use super::{Context, Handler, Infallible, Posting};
@@ -51,6 +52,17 @@ impl<S: State> Context<S> {
         self.runtime.send_after(delay, self.name_of(handler), &input)
     }
 
+    /// The same for a set time, such as `cx.now().next_multiple_of(DAY)`. If that has passed, the timer
+    /// is due at once.
+    pub fn send_at<I: Serialize + DeserializeOwned + PartialEq>(
+        &self,
+        time: Timestamp,
+        handler: impl Handler<S, I>,
+        input: I,
+    ) -> TimerId {
+        self.runtime.send_at(time, self.name_of(handler), &input)
+    }
+
     /// Cancels a timer of this entity if this handler commits. The timer's handler then never
     /// commits, even if it is already due. It does nothing if that has committed, or if the timer
     /// is another entity's.
@@ -74,6 +86,12 @@ impl<S: State, I> Sent<'_, S, I> {
     /// Delays the send. The caller's reply does not wait for a delayed send.
     pub fn after(self, delay: Duration) -> Self {
         self.held.delay(delay);
+        self
+    }
+
+    /// Delays the send until a set time.
+    pub fn at(self, time: Timestamp) -> Self {
+        self.held.delay_until(time);
         self
     }
 

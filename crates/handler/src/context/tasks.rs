@@ -37,7 +37,8 @@ impl<S: State> Context<S> {
         }
     }
 
-    /// Waits within this attempt. For more than a few seconds, use [`Self::send_after`].
+    /// Waits within this attempt. For more than a few seconds, use [`Self::send_after`]. A handler that
+    /// has nothing left to await but sleeps of over a minute fails at once.
     pub fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + use<S> {
         self.runtime.sleep(duration)
     }

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use twinrun_proto::cursor::{Cursor, as_text};
 use twinrun_proto::limits::STAMP_LIFE;
 use twinrun_proto::request::{Origin, Purpose, Record, RecordRef, Request, Subject};
+use twinrun_proto::request_tail::TailRef;
 use twinrun_proto::shared::SharedTable;
 use twinrun_proto::stream::Epoch;
 use twinrun_proto::worker::{Dispatch, Runs, Step};
@@ -141,7 +142,7 @@ struct StepRef<'a> {
     call: &'a [u8],
     handler: &'a [u8],
     body: &'a [u8],
-    trace: Option<&'a [u8]>,
+    tail: TailRef<'a>,
     tape: Option<&'a [u8]>,
     resumed: bool,
 }
@@ -160,15 +161,16 @@ impl<'a> StepRef<'a> {
         let (subject, start) = (from.since(start), *from);
         let (handler, body) = (from.bytes()?, from.bytes()?);
         let call = from.since(start);
-        let trace = if from.flag()? { Some(from.bytes()?) } else { None };
+        let tail = TailRef::read(from)?;
         let tape = if from.flag()? { Some(read_tape(from)?) } else { None };
         let resumed = from.flag()?;
-        Some(Self { subject, entity, origin, seal, call, handler, body, trace, tape, resumed })
+        Some(Self { subject, entity, origin, seal, call, handler, body, tail, tape, resumed })
     }
 
     #[inline(always)]
     fn decode_into(&self, request: &mut Request, within: &Bytes) -> Option<()> {
-        let Request { subject: Subject { entity, origin, seal }, handler, body, trace } = request;
+        let Request { subject: Subject { entity, origin, seal }, handler, body, trace, caller } =
+            request;
         *entity = Entity::decoded(as_text(self.entity)?);
         *origin = match self.origin {
             OriginRef::Client { key } => Origin::Client { key: as_text(key)?.into() },
@@ -180,7 +182,8 @@ impl<'a> StepRef<'a> {
         *seal = self.seal;
         *handler = as_text(self.handler)?.into();
         *body = within.slice_ref(self.body);
-        *trace = match self.trace {
+        *caller = self.tail.caller()?;
+        *trace = match self.tail.trace {
             Some(trace) => Some(as_text(trace)?.into()),
             None => None,
         };
@@ -250,8 +253,9 @@ mod tests {
     use twinrun_proto::effect::{EffectId, EffectKey};
     use twinrun_proto::outcome::AttemptId;
     use twinrun_proto::tape::{Event, Observed, Tape};
+    use twinrun_proto::token::SealedToken;
     use twinrun_proto::worker::{Run, Stamp, StepSpec};
-    use twinrun_proto::{BuildId, InvocationId, NodeId, Timestamp};
+    use twinrun_proto::{BuildId, InvocationId, NodeId, Timestamp, TokenId};
 
     use super::*;
 
@@ -280,9 +284,12 @@ mod tests {
         let asked = request(Origin::Client { key: "ké".repeat(20).into() });
         let events = observations().map(|it| Event::new(200, Seal(1), Timestamp(2), it)).collect();
         let tape = Tape { prelude: Some(200), events, ..Tape::blank(Timestamp(7), [3; 16]) };
+        let caller = TokenId::decoded("shop:3fa9c1").map(SealedToken::new);
         let steps = vec![
             Step { request: asked.clone(), tape, resumed: true }.into(),
             StepSpec::fresh(Request { trace: Some("trace".into()), ..asked.clone() }),
+            StepSpec::fresh(Request { trace: Some("trace".into()), caller, ..asked.clone() }),
+            StepSpec::fresh(Request { caller, ..asked.clone() }),
             StepSpec::fresh(Request { body: Bytes::new(), ..asked }),
         ];
         let record = Some(Record::new(&entity, 300, 200, Timestamp(5), "{}".into()));

@@ -21,7 +21,7 @@ use twinrun_proto::{Entity, Seal, codec};
 use super::call_tree::{CallTree, NO_INLINE_EFFECT};
 use super::calls::Calls;
 use super::{Call, Ended, Invocation, text};
-use crate::error::{Declined, fail, panicked};
+use crate::error::{Declined, fail};
 
 pub(super) type SharedTree = Rc<RefCell<CallTree>>;
 
@@ -139,6 +139,7 @@ impl Invocation {
 
     fn callee(&self, mut request: Request, record: Option<Record>, tree: SharedTree) -> Self {
         request.trace = self.step.request.trace.clone();
+        request.caller = self.step.request.caller;
         let seed =
             u128::from_le_bytes(self.step.tape.seed) ^ u128::from_le_bytes(request.subject.id().0);
         let tape = Tape::blank(self.clock.get(), seed.to_le_bytes());
@@ -162,7 +163,7 @@ impl Invocation {
         // The caller's own code must not be able to catch the callee's panic.
         let caught = catch_unwind(AssertUnwindSafe(play));
         while catch_unwind(AssertUnwindSafe(|| self.tasks.drop_all())).is_err() {}
-        let ended = caught.unwrap_or_else(|payload| Some(Err(panicked(&*payload).into())));
+        let ended = caught.unwrap_or_else(|payload| Some(Err(self.unwound(&*payload))));
         self.halted.take().map(Err).or(ended)
     }
 

@@ -23,6 +23,7 @@ pub(crate) enum Call {
     Cancel,
     Atomic,
     Shared,
+    Caller,
 }
 
 impl Call {
@@ -42,6 +43,7 @@ impl Call {
             Self::Cancel => "cancel",
             Self::Atomic => "call",
             Self::Shared => "shared",
+            Self::Caller => "caller",
         }
     }
 }

@@ -16,6 +16,7 @@ mod tasks;
 mod turn;
 mod writes;
 
+use std::any::Any;
 use std::cell::{Cell, OnceCell, RefCell};
 use std::fmt::Display;
 use std::panic::resume_unwind;
@@ -44,9 +45,9 @@ use twinrun_proto::request::{Origin, Record, Request};
 use twinrun_proto::tape::Tape;
 use twinrun_proto::worker::Step;
 use twinrun_proto::{Entity, Name, Seal, Timestamp, json};
-pub(crate) use writes::empty;
+pub(crate) use writes::{DueTime, empty};
 
-use crate::error::fail;
+use crate::error::{fail, message, panic_text, panicked};
 use crate::lossless::{self, Loss};
 
 /// How a handler ended: with a commit, which its invocation holds, or in this other way.
@@ -221,6 +222,21 @@ impl Invocation {
     pub fn halt_instead(&self, ending: Ending) -> ! {
         self.halted.take();
         self.halt(ending)
+    }
+
+    /// How it ends after an unwinding. The panic's own line in the log says where in the code that
+    /// began, and this says in which invocation.
+    #[cold]
+    fn unwound(&self, payload: &(dyn Any + Send)) -> Box<Ending> {
+        if let Some(halted) = self.halted.take() {
+            self.halted.set(Some(halted.clone()));
+            return halted;
+        }
+        let Request { subject, handler, .. } = &self.step.request;
+        let (entity, key) = (subject.entity.as_str(), subject.idempotency_key().map(Name::as_str));
+        let (handler, panic) = (handler.as_str(), message(panic_text(payload)));
+        tracing::error!(entity, handler, key, panic, "a handler has failed with a panic");
+        panicked(payload).into()
     }
 
     /// Fails the invocation on an error, which is a bug in its handler.

@@ -17,7 +17,7 @@ use futures_util::future::LocalBoxFuture;
 use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::incident::Suspect;
-use twinrun_proto::limits::{BODY_BYTES, TAPE_BYTES};
+use twinrun_proto::limits::{ATTEMPT_TIME, BODY_BYTES, TAPE_BYTES};
 use twinrun_proto::outcome::{Ending, Outcome, Refusal};
 use twinrun_proto::request::{Purpose, Record, Request};
 use twinrun_proto::tape::{Event, Observed, Tape};
@@ -31,7 +31,7 @@ use super::second_try::SecondTry;
 use super::shared::SharedData;
 use super::{Ended, Host, Invocation, Rules, empty};
 use crate::boundary::Forbidden;
-use crate::error::{fail, message, panicked, refuse};
+use crate::error::{fail, message, refuse};
 
 /// How a player gets reads performed. Each result comes back through [`Player::finish`].
 pub(crate) trait Outside {
@@ -373,7 +373,7 @@ impl Player {
         if let Some(call) = Forbidden::take() {
             self.invocation.halted.set(Some(Box::new(fail(call))));
         }
-        let ended = caught.unwrap_or_else(|payload| Some(Err(panicked(&*payload).into())));
+        let ended = caught.unwrap_or_else(|payload| Some(Err(self.invocation.unwound(&*payload))));
         let halted = self.invocation.halted.take();
         self.has_given_up &= halted.is_none();
         halted.map(Err).or(ended)
@@ -587,6 +587,11 @@ impl Player {
             return Some(Ending::Suspend { effect, call, asked, tape, ruling: None });
         }
         match reads.open.first_key_value() {
+            Some(_) if reads.oversleeps(self.invocation.clock.get()) => Some(fail(format_args!(
+                "the handler sleeps past the limit of {} s on one attempt: \
+                 set a timer with send_after or send_at",
+                ATTEMPT_TIME.as_secs()
+            ))),
             None => Some(fail(
                 "the handler waits for ever: it asked for its state while holding it, \
                  or awaits a future that did not come from its context",

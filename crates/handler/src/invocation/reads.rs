@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinrun_proto::effect::{Effect, Ruling};
+use twinrun_proto::limits::ATTEMPT_TIME;
 use twinrun_proto::tape::{Event, Observed};
 use twinrun_proto::{Name, Seal, Timestamp};
 
@@ -199,6 +200,14 @@ impl Reads {
             self.effects.pop_front();
         }
         self.effects.front().map(|call| (*call, &self.open[call]))
+    }
+
+    /// Whether the handler sleeps, and nothing can wake it within the time of one attempt.
+    pub fn oversleeps(&self, now: Timestamp) -> bool {
+        let questions = || self.open.values().map(|read| &read.question);
+        questions()
+            .all(|it| matches!(it, Question::Sleep { due, .. } if *due - now >= ATTEMPT_TIME))
+            && questions().any(|it| matches!(it, Question::Sleep { timeout: None, .. }))
     }
 
     pub fn awaits_lookup(&self, started_only: bool) -> bool {

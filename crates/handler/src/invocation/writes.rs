@@ -1,6 +1,7 @@
 //! The writes that are held until every copy has asked for them.
 
 use serde::Serialize;
+use twinrun_proto::Timestamp;
 use twinrun_proto::effect::{Effect, Findings};
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::held_sends::HeldSends;
@@ -18,6 +19,7 @@ const KEPT_BYTES: usize = 64 << 10;
 #[derive(Default)]
 pub(crate) struct Writes {
     pub sends: HeldSends,
+    pub due_times: Vec<DueTime>,
     pub effects: Vec<Effect>,
     pub findings: Findings,
     /// Whether an inline effect has been answered.
@@ -36,6 +38,12 @@ pub(crate) struct Writes {
     pub(super) outcome: Vec<u8>,
 }
 
+/// A send for a set time. Its delay counts from the commit's clock, which is known only at the end.
+pub(crate) struct DueTime {
+    pub send: usize,
+    pub time: Timestamp,
+}
+
 /// Clears a buffer for its next use.
 #[inline]
 pub(crate) fn empty<T>(buffer: &mut Vec<T>) {
@@ -50,6 +58,7 @@ impl Writes {
     pub(super) fn clear(&mut self) {
         let Self {
             sends,
+            due_times,
             effects,
             findings,
             after_effect,
@@ -67,6 +76,7 @@ impl Writes {
         (*after_effect, *may_have_paid, *cancels_timer) = (false, false, false);
         (*ordinals, *held, *held_bytes) = (0, 0, 0);
         sends.clear(KEPT_BYTES);
+        due_times.clear();
         shared.clear();
         empty(effects);
         empty(unknown);
@@ -141,6 +151,7 @@ impl Invocation {
     pub fn commit(&self, schema: u32, value: &[u8], result: &[u8]) {
         let Writes {
             sends,
+            due_times,
             effects,
             findings,
             after_effect,
@@ -150,6 +161,9 @@ impl Invocation {
             outcome,
             ..
         } = &mut *self.writes.borrow_mut();
+        for DueTime { send, time } in due_times {
+            sends.options_mut(*send).delay = Some(*time - self.clock.get());
+        }
         if !events.is_empty() {
             events.push(b']');
         }

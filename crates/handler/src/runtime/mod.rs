@@ -25,7 +25,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinrun_proto::{Entity, Name, Seal, Timestamp};
+use twinrun_proto::outcome::Ending;
+use twinrun_proto::{Entity, Name, Seal, Timestamp, TokenId};
 
 pub use self::effect_type::{EffectType, Judged};
 pub use self::handler::NamedHandler;
@@ -63,6 +64,16 @@ impl Runtime {
 
     pub fn idempotency_key(&self) -> Option<&str> {
         self.0.step.request.subject.idempotency_key().map(|key| &**key)
+    }
+
+    pub fn caller(&self) -> Option<TokenId> {
+        let caller = self.0.step.request.caller;
+        if caller.is_some_and(|it| !it.is_intact()) {
+            self.0.halt(Ending::BadInput { what: "caller".into() });
+        }
+        let describe = || caller.map_or("none".into(), |it| it.id.to_string());
+        self.0.call(Call::Caller, caller.map(|it| it.seal).unwrap_or_default(), describe);
+        caller.map(|it| it.id)
     }
 
     #[inline]

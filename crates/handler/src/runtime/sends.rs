@@ -6,10 +6,10 @@ use twinrun_proto::fault::FaultKind;
 use twinrun_proto::names::check_new_key;
 use twinrun_proto::outcome::Outgoing;
 use twinrun_proto::timer::TimerId;
-use twinrun_proto::{Entity, Seal};
+use twinrun_proto::{Entity, Seal, Timestamp};
 
 use super::{HandlerName, Runtime, Stored};
-use crate::invocation::{Call, text};
+use crate::invocation::{Call, DueTime, text};
 
 /// An entity that a send or a call may name.
 #[derive(Clone, Copy)]
@@ -51,9 +51,22 @@ impl Runtime {
         handler: HandlerName,
         input: &impl Stored,
     ) -> TimerId {
+        self.set_timer(handler, input, |held| held.delay(delay))
+    }
+
+    pub fn send_at(&self, time: Timestamp, handler: HandlerName, input: &impl Stored) -> TimerId {
+        self.set_timer(handler, input, |held| held.delay_until(time))
+    }
+
+    fn set_timer(
+        &self,
+        handler: HandlerName,
+        input: &impl Stored,
+        put_off: impl FnOnce(HeldSend),
+    ) -> TimerId {
         let entity = self.entity();
         let held = self.send(self.receiver(entity.kind(), entity.key()), handler, input);
-        held.delay(delay);
+        put_off(held);
         TimerId::new(self.0.step.request.subject.seal, held.index)
     }
 
@@ -94,7 +107,15 @@ impl HeldSend<'_> {
     pub fn delay(self, delay: Duration) {
         let invocation = &*self.runtime.0;
         invocation.amend(Seal::of(&delay), || format!("after {delay:?}"));
-        invocation.writes.borrow_mut().sends.options_mut(self.index).delay = Some(delay);
+        let mut writes = invocation.writes.borrow_mut();
+        writes.sends.options_mut(self.index).delay = Some(delay);
+        writes.due_times.retain(|it| it.send != self.index);
+    }
+
+    pub fn delay_until(self, time: Timestamp) {
+        let invocation = &*self.runtime.0;
+        invocation.amend(Seal(time.0), || format!("at {}", time.0));
+        invocation.writes.borrow_mut().due_times.push(DueTime { send: self.index, time });
     }
 
     pub fn bounce(self, HandlerName(name): HandlerName) {

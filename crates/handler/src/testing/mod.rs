@@ -29,7 +29,8 @@ pub use twinrun_proto::fault::{Fault, FaultKind};
 use twinrun_proto::json::encode;
 use twinrun_proto::request::{Origin, Purpose, Record, Request};
 use twinrun_proto::shared::SharedTable;
-use twinrun_proto::{Entity, Name, Seal, Timestamp};
+use twinrun_proto::token::SealedToken;
+use twinrun_proto::{Entity, Name, Seal, Timestamp, TokenId};
 
 use crate::runtime::state_type;
 use crate::state::{State, TypeOfState};
@@ -98,6 +99,7 @@ pub struct TestKit {
     bounces: BTreeMap<u64, (Entity, Name)>,
     direct_sends: DirectSends,
     effects: BTreeMap<EffectKey, effects::Tracked>,
+    caller: SealedToken,
     serial: u64,
     divergences: usize,
 }
@@ -131,6 +133,7 @@ impl TestKit {
             bounces: BTreeMap::new(),
             direct_sends: DirectSends::default(),
             effects: BTreeMap::new(),
+            caller: token_named("test"),
             serial: 0,
             divergences: 0,
         }
@@ -144,6 +147,12 @@ impl TestKit {
     ) -> &mut Self {
         self.fakes.insert(name, fake);
         self.deploy(self.app.clone());
+        self
+    }
+
+    /// Makes the later invocations and queries with a token of this name, in place of `test`.
+    pub fn call_as(&mut self, name: &str) -> &mut Self {
+        self.caller = token_named(name);
         self
     }
 
@@ -193,7 +202,8 @@ impl TestKit {
     ) -> Result<Value, Rejection> {
         let entity = entity.parse().expect("an entity is written as type/key");
         let body = encode(&input).expect("the input has a JSON form");
-        let result = self.run(&Request::new(entity, origin, handler.into(), body));
+        let request = Request::new(entity, origin, handler.into(), body);
+        let result = self.run(&Request { caller: Some(self.caller), ..request });
         self.run_until(self.now());
         let result = serde_json::from_slice(&result?).expect("a result is JSON");
         std::mem::take(&mut self.direct_sends).answer(result)
@@ -334,6 +344,10 @@ impl TestKit {
         self.serial += 1;
         self.serial
     }
+}
+
+fn token_named(name: &str) -> SealedToken {
+    SealedToken::new(TokenId::new(name, "000000").expect("a token's name is not too long"))
 }
 
 fn entity_of<S: State>(key: &str) -> Entity {

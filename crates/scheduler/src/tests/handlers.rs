@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinrun_handler::{App, Context, DAY, Error, Lookup, Result, State, Unavailable};
+use twinrun_handler::{App, Context, Error, Lookup, Result, SECOND, State, Unavailable};
 use twinrun_proto::Seal;
 
 thread_local! {
@@ -71,8 +71,10 @@ async fn nap(cx: Context<Counter>, amount: u64) -> Result<()> {
 
 async fn oversleep(cx: Context<Counter>, _: u64) -> Result<()> {
     let _turn = cx.state().await;
-    cx.sleep(DAY).await;
-    Ok(())
+    // One sleep past the limit would fail at once.
+    loop {
+        cx.sleep(45 * SECOND).await;
+    }
 }
 
 /// Sends on one of the things that no handler should read.

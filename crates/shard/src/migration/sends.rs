@@ -95,7 +95,7 @@ impl Received {
 /// A send that was parked is tried once more, and its receiver parks it again if it must.
 fn pending_send(parcel: released::rows::Parcel) -> Result<PendingSend, Damaged> {
     let released::rows::Parcel { from, request: old, bounce, parked: _ } = parcel;
-    let Request { subject, handler, body, trace: _ } = request(old)?;
+    let Request { subject, handler, body, trace: _, caller: _ } = request(old)?;
     let purpose = subject.purpose().ok_or(Damaged("a stored send is a client's call".into()))?;
     // The release did not record whether a reply waits for a send, so any handler's send may be asked about.
     let is_direct = matches!(purpose, Purpose::Plain | Purpose::Bouncing);

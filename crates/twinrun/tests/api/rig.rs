@@ -95,7 +95,9 @@ impl Rig {
     pub fn named_token(&self, name: &str, scope: &str, handlers: Option<&[&str]>) -> String {
         let folder = Folder::at(self.dir().join("config"));
         let handlers = handlers.map(|names| names.iter().map(|it| (*it).into()).collect());
-        folder.add_token(name, serde_json::from_value(scope.into()).unwrap(), handlers).unwrap();
+        folder
+            .add_token(name, serde_json::from_value(scope.into()).unwrap(), handlers, None)
+            .unwrap();
         let token = std::fs::read_to_string(folder.token_file(name)).unwrap().trim().to_owned();
         let accepted =
             |_| self.request("GET", "/metrics").token(Some(&token)).send("").status != 401;

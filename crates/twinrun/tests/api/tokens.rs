@@ -231,3 +231,48 @@ fn a_commit_names_its_token_through_a_failover_a_revocation_and_the_reuse_of_its
     let feed = run(&rig, 0, "changes");
     assert!(feed.contains(first) && feed.contains(second) && !feed.contains(r#""token":null"#));
 }
+
+#[test]
+fn a_handler_is_told_the_token_that_its_commit_names() {
+    let rig = Rig::faulty(2, 4);
+    let token = rig.named_token("maker", "invoke", None);
+    let maker = id("maker", &token);
+    let sign = |key, token: &str| {
+        let request = rig.invocation("specimen/a/sign", key).token(Some(token));
+        request.header("prefer", "wait=60").send(r#""b""#).ok()["result"].clone()
+    };
+    assert_eq!(sign("http", &token), json!([maker, maker]));
+    assert_eq!(sign("http", &rig.token()), json!([maker, maker]), "a repeat runs nothing");
+    let by_link = run(&rig, 0, "invoke specimen/a sign --token-file config/tokens/maker.token");
+    assert!(by_link.contains(&json!([maker]).to_string()), "{by_link}");
+}
+
+#[test]
+fn a_token_is_refused_once_it_has_expired() {
+    let rig = Rig::start(|_| {});
+    run(&rig, 2, "init token never --scope read --expires-in 11years --dir config");
+    run(&rig, 0, "init token brief --scope feed --expires-in 1day --dir config");
+    let folder = twinrun_net::provision::Folder::at(rig.dir().join("config"));
+    let token = std::fs::read_to_string(folder.token_file("brief")).unwrap();
+    let all_answer = |status| {
+        let get = |_| rig.request("GET", "/metrics").token(Some(token.trim())).send("").status;
+        rig.keepers.iter().map(get).all(|it| it == status).then_some(())
+    };
+    eventually("the token is accepted", || all_answer(200));
+    rig.fund("ann", 1);
+    let mut follower = std::process::Command::new(crate::rig::PROGRAM);
+    follower.args(["changes", "--follow", "--wait", "1", "--cluster"]).arg(rig.dir());
+    follower.env("TWINRUN_TOKEN", token.trim()).stdout(std::process::Stdio::piped());
+    let mut follower = follower.spawn().unwrap();
+    std::io::Read::read_exact(follower.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+
+    // The keepers take up this file before that time, and so only their clocks end the token.
+    let mut config = folder.config().unwrap();
+    let soon = std::time::SystemTime::now() + Duration::from_secs(4);
+    config.tokens.last_mut().unwrap().expires = Some(soon);
+    twinrun_net::files::replace(&folder.config_file(), config.render()).unwrap();
+    eventually("the token is refused", || all_answer(401));
+    let ended = eventually("its open link is closed", || follower.try_wait().unwrap());
+    assert_eq!(ended.code(), Some(6));
+    assert!(run(&rig, 6, "status --token-file config/tokens/brief.token").contains("has expired"));
+}

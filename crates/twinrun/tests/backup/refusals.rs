@@ -206,7 +206,7 @@ fn nothing_is_overwritten_and_only_a_new_cluster_is_filled() {
     old.backup(&backup);
     refusal(old.try_run(&[&"backup", &backup]), "exists");
     let folder = Folder::at(at("old/config"));
-    folder.add_token("reader", twinrun_net::Scope::Read, None).unwrap();
+    folder.add_token("reader", twinrun_net::Scope::Read, None, None).unwrap();
     let read_only = folder.token_file("reader");
     crate::site::eventually("the token is known, and is not enough", || {
         let denied = old.try_run(&[&"backup", &at("denied"), &"--token-file", &read_only]);

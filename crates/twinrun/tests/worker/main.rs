@@ -173,7 +173,7 @@ async fn the_first_panics_backtrace_is_printed_by_another_thread() {
         await_line(text).await;
     }
     rig.dispatch(&link, "panic");
-    for text in ["panicked at", "stack backtrace:", "twinrun_handler::"] {
+    for text in ["panicked at", "stack backtrace:", "twinrun_handler::", "specimen/"] {
         await_line(text).await;
     }
 }
