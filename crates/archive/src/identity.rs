@@ -10,6 +10,7 @@ use twinrun_proto::view::Role;
 
 use crate::keeper::Keeper;
 use crate::layout::{KEEPERS, identity_name};
+use crate::used_disks;
 
 /// The ID of the archive that the cluster has logged. If it has none, this begins one.
 pub async fn find_or_begin(keeper: &Keeper) -> anyhow::Result<u32> {
@@ -21,6 +22,7 @@ pub async fn find_or_begin(keeper: &Keeper) -> anyhow::Result<u32> {
     let policies = admin.current_policies().await?;
     let mut logged = policies.retention.archive_id;
     if logged.is_none() {
+        used_disks::note(keeper).await?;
         let id = keeper.client.draw() as u32;
         keeper.timeline.create(&identity_name(id), &()).await?;
         let edit = RetentionEdit { archive_id: Some(id), ..RetentionEdit::default() };

@@ -14,6 +14,7 @@
 //! | `freshness` | Tells it from an outdated copy. |
 //! | `archiver`, `heartbeat` | A keeper's loop: which keeper archives, and when. |
 //! | `cold_start` | Shows the last cut to shards that must not serve without it. |
+//! | `used_disks` | Keeps a restored disk from beginning a second timeline. |
 //! | `policy` | Makes the shards hold their effects for the archive. |
 //! | `cutting`, `base` | Copy one cut, and one base, from the cluster. |
 //! | `patience` | Repeats one upload of a long job. |
@@ -54,9 +55,11 @@ mod replay;
 mod scrub;
 mod succession;
 mod timeline;
+mod used_disks;
 
 pub use self::archiver::{Archiver, Settings};
 pub use self::leaving::Places;
 pub use self::location::Location;
 pub use self::recovery::{Later, Recovery, is_archive};
 pub use self::timeline::last_heads;
+pub use self::used_disks::timeline_begun_with;

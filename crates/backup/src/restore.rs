@@ -70,7 +70,8 @@ impl Backup {
         drop(lock);
         let storage = Storage::open(path, Default::default())?;
 
-        let view = self.first_view(config, kind);
+        let mut view = self.first_view(config, kind);
+        twinrun_server::note_restore(&mut view, identity.id());
         let is_held = |shard: &ShardId| view.placement[shard].is_held_by(identity.id());
         let held: Vec<ShardId> = self.manifest.shards().filter(is_held).collect();
         held.into_par_iter().try_for_each(|shard| {

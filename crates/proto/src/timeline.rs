@@ -1,6 +1,7 @@
 //! Tells one cluster's past from every other's.
 
 use std::fmt;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -30,8 +31,33 @@ impl fmt::Debug for TimelineId {
 }
 
 /// Tells one restore of a keeper's disk from every other, even of the same backup.
+///
+/// The restore draws its upper half, which is the [`Filling`]. The disk's first start draws the lower
+/// half, so that each copy of a freshly restored disk gets its own ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreId(#[serde(with = "crate::word")] pub u64);
+
+/// What all copies and snapshots of one restored disk have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Filling(pub u32);
+
+impl RestoreId {
+    pub fn before_start(filling: Filling) -> Self {
+        Self(u64::from(filling.0) << u32::BITS)
+    }
+
+    pub fn started(filling: Filling, start: NonZeroU32) -> Self {
+        Self(Self::before_start(filling).0 | u64::from(start.get()))
+    }
+
+    pub fn filling(self) -> Filling {
+        Filling((self.0 >> u32::BITS) as u32)
+    }
+
+    pub fn has_started(self) -> bool {
+        self != Self::before_start(self.filling())
+    }
+}
 
 /// The data that a history starts with.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -27,9 +27,9 @@ use twinrun_net::provision::private_folder;
 use twinrun_net::{Identity, Retries, files};
 use twinrun_proto::divergence::Divergence;
 use twinrun_proto::incident::Withheld;
-use twinrun_proto::timeline::Beginning;
+use twinrun_proto::timeline::{Beginning, RestoreId};
 use twinrun_proto::view::View;
-use twinrun_proto::{Name, Seal, TimelineId, codec};
+use twinrun_proto::{Name, NodeId, Seal, TimelineId, codec};
 
 pub(crate) use self::home::{HomeRecord, boot_seal, machine_seal};
 pub(crate) use self::lock::Folder;
@@ -80,6 +80,12 @@ impl Past {
             Self::Member(view) => Some(view.history),
             Self::Viewless(history) => Some(*history),
         }
+    }
+
+    /// The restore that filled this keeper's disk, if no history has begun on it.
+    pub(crate) fn restore_of(&self, keeper: NodeId) -> Option<RestoreId> {
+        let Self::Unstarted(view) = self else { return None };
+        view.added.restores.get(&keeper).copied()
     }
 
     /// The data that it would bring to a history.

@@ -21,11 +21,11 @@ use twinrun_proto::effect::Salt;
 use twinrun_proto::timeline::{
     Affiliation, Arriving, Beginning, NotFounded, RestoreId, StandingAsk,
 };
-use twinrun_proto::version::Version;
 use twinrun_proto::view::{Role, View};
 use twinrun_proto::{NodeId, Sealed, TimelineId};
 
 use crate::data_dir::{DataDir, Past};
+use crate::restored_disk::{FindUse, UseCheck};
 
 const ASK_TIME: Duration = Duration::from_secs(3);
 /// A lone keeper that does not serve may be a stray, so silent peers get this long to outvote it.
@@ -39,13 +39,22 @@ pub struct Newcomer {
     data_dir: DataDir,
     /// What its disk held at the start.
     past: Arc<Past>,
+    use_check: Arc<UseCheck>,
     /// Locked while it decides, so that it takes one history only.
     view: Arc<Mutex<Option<Arc<View>>>>,
 }
 
 impl Newcomer {
-    pub fn new(node: Node, config: Config, data_dir: DataDir, past: Past) -> Self {
-        Self { node, config: config.into(), data_dir, past: past.into(), view: Arc::default() }
+    pub fn new(
+        node: Node,
+        config: Config,
+        data_dir: DataDir,
+        past: Past,
+        find_use: Option<FindUse>,
+    ) -> Self {
+        let use_check = UseCheck::new(past.restore_of(node.id()), find_use).into();
+        let (config, past) = (config.into(), past.into());
+        Self { node, config, data_dir, past, use_check, view: Arc::default() }
     }
 
     /// Returns once the keeper has a history on its disk. Fails if its data is of another. The
@@ -70,6 +79,7 @@ impl Newcomer {
         let (began, mut retries) = (Instant::now(), Retries::default());
         let mut last_complaint = String::new();
         loop {
+            let unused = self.use_check.run().await;
             let survey = self.survey(|it| it.witnesses.iter().any(|it| self.settles_it(it))).await;
             let mut view = self.view.lock().await;
             if view.is_none() {
@@ -81,6 +91,10 @@ impl Newcomer {
                 return Ok(view.clone());
             }
             drop(view);
+            // A keeper that died just before its peers began may still join them.
+            if survey.witnesses.iter().all(|it| it.standing.history().is_none()) {
+                unused?;
+            }
             let complaint = survey.complaint(self.past.history()).to_string();
             if complaint != last_complaint {
                 tracing::warn!(peers = complaint, "this keeper has no cluster to join yet");
@@ -110,6 +124,11 @@ impl Newcomer {
             (None, Some(history)) => Affiliation::Viewless(history),
             (None, None) => {
                 self.check_still_empty()?;
+                // No history is drawn until every founder says that it waits.
+                ensure!(
+                    self.use_check.has_passed(),
+                    "its archive has yet to clear its restored disk"
+                );
                 let (holds, restore) = (self.past.holds(), self.restore());
                 Affiliation::Waiting {
                     holds,
@@ -131,10 +150,8 @@ impl Newcomer {
         Ok(())
     }
 
-    /// The restore that filled this disk, if no history has begun on it.
     fn restore(&self) -> Option<RestoreId> {
-        let Past::Unstarted(view) = &*self.past else { return None };
-        view.added.restores.get(&self.node.id()).copied()
+        self.past.restore_of(self.node.id())
     }
 
     fn settles_it(&self, witness: &Witness) -> bool {
@@ -352,21 +369,6 @@ pub async fn answer(
     sender.send(&Sealed::new((node.incarnation(), standing)));
     // A large view takes more than one write, so the link stays until the other end hangs up.
     let _ = timeout(ASK_TIME, receiver.recv()).await;
-}
-
-/// Gives a restored disk its ID, before anyone hears of it. It is drawn here and not by the
-/// restore, so that each copy of a freshly restored disk gets its own.
-pub fn identify_restore(past: &mut Past, data_dir: &DataDir, node: &Node) -> anyhow::Result<()> {
-    if let Past::Unstarted(view) = past
-        && view.beginning.is_backup()
-        && view.added.restores.is_empty()
-    {
-        // An earlier release may have made the restore, and its views store no such ID.
-        view.protocol = view.protocol.max(Version::ADDED_VIEW_FIELDS);
-        view.added.restores.insert(node.id(), RestoreId(rand::random()));
-        data_dir.enter(&node.identity(), view)?;
-    }
-    Ok(())
 }
 
 /// A reply needs only two replicas, so one machine that held two could take a commit with it.

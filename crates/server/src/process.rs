@@ -16,10 +16,11 @@ use twinrun_storage::Storage;
 use crate::data_dir::{DataDir, Folder, Past};
 use crate::dialling::dial_peers;
 use crate::disk_faults::storage_options;
-use crate::founding::{Newcomer, answer_as_member, identify_restore};
+use crate::founding::{Newcomer, answer_as_member};
 use crate::gate::{self, Passage};
 use crate::lane::Lanes;
 use crate::listing::keep_listed;
+use crate::restored_disk::identify_restore;
 use crate::whereabouts::Whereabouts;
 use crate::{Args, Sidecar, http, sidecar, threads};
 
@@ -70,7 +71,8 @@ pub fn run(args: Args, sidecar: Option<Sidecar>) -> anyhow::Result<()> {
         let mut told_to_stop = pin!(shutdown_signal());
         let mut listener = node.listen().await?;
         tracing::info!(node = %node.name(), links = %listener.address(), http = %args.http, cores, "starting");
-        let newcomer = Newcomer::new(node.clone(), config, data_dir.clone(), past);
+        let find_use = sidecar.as_ref().and_then(|it| it.find_use.clone());
+        let newcomer = Newcomer::new(node.clone(), config, data_dir.clone(), past, find_use);
         let view = tokio::select! {
             view = newcomer.enter_cluster(&mut listener) => view?,
             error = folder.replaced(), if holds_data => return Err(error),
@@ -124,7 +126,7 @@ async fn serve(
     let sidecar = sidecar.filter(|_| !matches!(passage, Passage::Copy(_)));
     let archiving = match (&passage, &sidecar) {
         (Passage::Copy(_), _) => twinrun_keeper::Archiving::Never,
-        (_, Some(Sidecar { is_archiver: true, .. })) => twinrun_keeper::Archiving::Always,
+        (_, Some(Sidecar { find_use: Some(_), .. })) => twinrun_keeper::Archiving::Always,
         _ => twinrun_keeper::Archiving::ByPolicy,
     };
     let lanes = Lanes::start(&node, storage, &data_dir, view, arrival, archiving)?;

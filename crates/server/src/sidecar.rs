@@ -8,13 +8,14 @@ use tokio::task::LocalSet;
 use twinrun_client::Client;
 use twinrun_net::Node;
 
+use crate::FindUse;
 use crate::lane::Lanes;
 use crate::threads::runtime_builder;
 
 pub struct Sidecar {
     pub work: Work,
-    /// Whether it keeps an archive, for which effects must then wait.
-    pub is_archiver: bool,
+    /// It is given if the keeper has an archive, for which effects must then wait.
+    pub find_use: Option<FindUse>,
 }
 
 /// It runs once the keeper serves. If it ends, the keeper stops with its error.

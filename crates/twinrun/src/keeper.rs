@@ -1,7 +1,9 @@
 //! `twinrun keeper`: one keeper.
 
-use twinrun_archive::{Archiver, Places, Settings};
-use twinrun_server::Sidecar;
+use std::sync::Arc;
+
+use twinrun_archive::{Archiver, Places, Settings, timeline_begun_with};
+use twinrun_server::{FindUse, Sidecar};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -14,9 +16,12 @@ pub struct Args {
 
 pub fn run(Args { server, archive }: Args) -> anyhow::Result<()> {
     let (archiver, places) = (Archiver::new(archive)?, Places::in_data_dir(&server.data_dir));
-    let is_archiver = archiver.is_some();
-    let sidecar = (is_archiver || places.may_have_any()).then(|| Sidecar {
-        is_archiver,
+    let find_use = archiver.as_ref().map(|archiver| -> FindUse {
+        let location = archiver.location().clone();
+        Arc::new(move |filling| Box::pin(timeline_begun_with(location.clone(), filling)))
+    });
+    let sidecar = (archiver.is_some() || places.may_have_any()).then(|| Sidecar {
+        find_use,
         work: Box::new(|node, client| {
             places.serve(&node, client.view().history, archiver.as_ref().map(Archiver::location));
             match archiver {

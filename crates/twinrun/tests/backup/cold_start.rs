@@ -188,20 +188,62 @@ fn a_dated_key_does_not_run_again_on_old_disks_whose_archive_is_turned_off() {
     assert_no_repeat_once_a_lost_archive_is_turned_off(twinrun(&[&"key"]).unwrap().trim());
 }
 
-/// Such disks have no timeline yet. They draw a new one, in whose folder the archive has no cut.
+/// Such disks have no timeline yet. They would draw a new one, in whose folder the archive has no cut.
 #[test]
-#[should_panic(expected = "a read gives Ok")]
-fn known_issue_restored_disks_that_are_rolled_back_to_before_their_first_start_serve_nothing() {
+fn restored_disks_that_are_rolled_back_to_before_their_first_start_serve_nothing() {
     let (dir, archive) = stopped_with_funds();
-    let (disks, snapshot) = (dir.path().join("new"), dir.path().join("snapshot"));
+    let [disks, snapshot, latest, away] =
+        ["new", "snapshot", "latest", "away"].map(|it| dir.path().join(it));
     restore(&archive, &disks, &["--replaces"]).unwrap();
     overwrite_disks(&disks, &snapshot);
-    let site = Site::start(&disks, archived(&archive, "24h"));
+    let mut site = Site::start(&disks, archived(&archive, "24h"));
     site.invoke("account/a withdraw", "all", json!({"amount": 100}));
     await_archive(&site);
+    let timeline = site.client.view().history;
+    site.cluster
+        .manifest()
+        .nodes
+        .clone()
+        .iter()
+        .for_each(|it| site.cluster.kill(&it.name).unwrap());
+    overwrite_disks(&disks, &latest);
+
+    for name in KEEPERS {
+        overwrite_disks(&snapshot, &disks);
+        give_keepers(&mut site, Some(&archive));
+        let keeper = site.cluster.manifest().node(name).unwrap().clone();
+        let has_logged = |text: &str| fs::read_to_string(&keeper.log).unwrap().contains(text);
+        give_keepers(&mut site, None);
+        site.cluster.set_command(name, &keeper.argv);
+        with_keepers_stopped(&mut site, || fs::rename(&archive, &away).unwrap());
+        eventually("it waits", || has_logged("a restored disk waits for the archive"));
+        fs::rename(&away, &archive).unwrap();
+        eventually("it exits", || site.cluster.reap().iter().any(|(it, _)| it == name));
+        assert!(has_logged(&format!("timeline {timeline} has begun with this restored disk")));
+        for disk in site.cluster.manifest().keepers().flat_map(|it| &it.data_dir) {
+            let files = sorted_files(disk);
+            assert!(
+                !files.iter().any(|it| it.to_string_lossy().contains("/history-")),
+                "{files:?}"
+            );
+        }
+        KEEPERS.iter().for_each(|name| site.cluster.kill(name).unwrap());
+    }
     drop(site);
-    overwrite_disks(&snapshot, &disks);
-    assert_serves_nothing(&Site::start(&disks, archived(&archive, "24h")));
+    overwrite_disks(&latest, &disks);
+    assert_eq!(Site::start(&disks, archived(&archive, "24h")).balance("a"), 0);
+}
+
+#[test]
+fn a_backup_can_be_restored_again_beside_the_archive_of_its_first_restore() {
+    let (dir, archive) = stopped_before_its_archive();
+    let backup = dir.path().join("backup");
+    Site::start(&dir.path().join("old"), |_| {}).backup(&backup);
+    for name in ["first", "second"] {
+        let site = Site::restore(&backup, &dir.path().join(name), archived(&archive, "24h"));
+        assert_eq!(site.balance("a"), 100);
+        await_archive(&site);
+    }
 }
 
 /// Any keeper may win the election, so they take turns to be the only one with the flag.
