@@ -276,6 +276,19 @@ class Life:
         self.ledger.twinrun("retention", "--undated-keys", "accept")
         self.check_books()
 
+    def six_hundred_workers_fit_while_the_authority_is_replaced(self) -> None:
+        self.ledger.init("worker", *(f"next-{number}" for number in range(3, 600)))
+        self.ledger.init("authority", "add")
+        last = '--patch={"spec": {"ordinals": {"start": 597}}}'
+        self.ledger.kubectl("patch", "statefulset", "twinrun-next", last)
+        wait_until("the last one joins", lambda: "next-599" in str(self.ledger.twinrun("status")))
+
+    def old_versions_pause_between_restarts_by_the_probe(self) -> None:
+        for version, is_delayed in [("1.33.5", True), ("1.34.1", False)]:
+            values = "--set=keepers.image=a,workers.image=b"
+            text = run("helm", "template", DEPLOY / "chart", values, f"--kube-version={version}")
+            assert ("initialDelaySeconds: 30" in text) == is_delayed, version
+
 
 def fail(error: BaseException | None) -> None:
     print_logs()
@@ -301,6 +314,8 @@ def main() -> None:
         life.copies_in_another_cluster_wait_for_an_operator,
         life.lost_volumes_wait_for_a_restore,
         life.a_further_pool_serves,
+        life.six_hundred_workers_fit_while_the_authority_is_replaced,
+        life.old_versions_pause_between_restarts_by_the_probe,
     ):
         step()
         print(f"{time.monotonic() - began:3.0f} s: {step.__name__.replace('_', ' ')}")

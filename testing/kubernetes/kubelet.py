@@ -87,9 +87,15 @@ class Kubelet:
             os.chown(folder, 0, group)
             folder.chmod(0o2775)
             return folder
-        if source := volume.get("secret"):
-            data = fetch("secrets", source["secretName"])["data"]
-            files = {name: b64decode(text) for name, text in data.items()}
+        if source := volume.get("projected"):
+            secrets = self._api.items(f"namespaces/{pod['metadata']['namespace']}/secrets")
+            names = {it["metadata"]["name"] for it in secrets}
+            files = {
+                name: b64decode(text)
+                for secret in (it["secret"] for it in source["sources"])
+                if secret["name"] in names or not secret.get("optional")
+                for name, text in fetch("secrets", secret["name"])["data"].items()
+            }
         else:
             source = volume["configMap"]
             data = fetch("configmaps", source["name"])["data"]

@@ -97,7 +97,11 @@ volumes:
   - name: config
     configMap: {name: {{ quote .release }}}
   - name: credentials
-    secret: {secretName: {{ .release }}-{{ .name }}, defaultMode: 0440}
+    projected:
+      defaultMode: 0440
+      sources:
+        - secret: {name: {{ .release }}-{{ .name }}}
+        - secret: {name: {{ .release }}-{{ .name }}.more, optional: true}
   {{- with .volumes }}{{ toYaml . | nindent 2 }}{{ end }}
 {{- end }}
 
@@ -132,7 +136,7 @@ env:
 {{- end }}
 
 {{/*
-All pods of a StatefulSet share one secret. Each sees only its own file, or one worker could pose as a
+All pods of a StatefulSet share their secrets. Each sees only its own file, or one worker could pose as a
 whole crew. Kubernetes renews a file that is mounted in this way only when its pod restarts.
 */}}
 {{- define "twinrun.mounts" -}}

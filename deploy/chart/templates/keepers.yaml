@@ -48,6 +48,10 @@ spec:
           # There is no liveness probe, which would kill a keeper that waits for its peers.
           readinessProbe:
             httpGet: {path: /healthz/voting, port: 7480, scheme: HTTPS}
+            {{- if semverCompare "<1.34-0" .Capabilities.KubeVersion.Version }}
+            # These versions ignore minReadySeconds when they update pods that start together.
+            initialDelaySeconds: {{ $group.minReadySeconds }}
+            {{- end }}
             periodSeconds: 1
             timeoutSeconds: 3
           volumeMounts:
