@@ -1,12 +1,16 @@
 //! Where spans go, and in whose name.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use opentelemetry::KeyValue;
+use opentelemetry_http::{Bytes, HttpClient, HttpError, Request, Response};
 use opentelemetry_otlp::{Protocol, SpanExporter, WithExportConfig, WithHttpConfig};
+use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceResponse;
 use opentelemetry_sdk::Resource;
 use opentelemetry_sdk::trace::SpanExporter as _;
+use prost::Message;
 use reqwest::Url;
 use twinrun_net::Node;
 use twinrun_proto::view::Role;
@@ -21,7 +25,32 @@ pub struct TraceArgs {
     pub otlp_endpoint: Option<String>,
 }
 
-pub(crate) fn exporter(endpoint: &str, node: &Node) -> anyhow::Result<SpanExporter> {
+/// A collector may answer 200 and still reject some spans, which the exporter does not pass on.
+#[derive(Debug)]
+struct CountingRejections {
+    client: reqwest::Client,
+    rejected: &'static AtomicU64,
+}
+
+#[async_trait::async_trait]
+impl HttpClient for CountingRejections {
+    async fn send_bytes(&self, request: Request<Bytes>) -> Result<Response<Bytes>, HttpError> {
+        let response = self.client.send_bytes(request).await?;
+        if response.status().is_success()
+            && let Ok(answer) = ExportTraceServiceResponse::decode(response.body().as_ref())
+            && let Some(partial) = answer.partial_success
+        {
+            self.rejected.fetch_add(partial.rejected_spans.try_into().unwrap_or(0), Relaxed);
+        }
+        Ok(response)
+    }
+}
+
+pub(crate) fn exporter(
+    endpoint: &str,
+    node: &Node,
+    rejected: &'static AtomicU64,
+) -> anyhow::Result<SpanExporter> {
     let url = traces_url(endpoint)?;
     // A program that has chosen a provider keeps its own.
     _ = twinrun_net::ring_provider().install_default();
@@ -34,7 +63,7 @@ pub(crate) fn exporter(endpoint: &str, node: &Node) -> anyhow::Result<SpanExport
         .with_protocol(Protocol::HttpBinary)
         .with_endpoint(url)
         .with_timeout(ANSWER_TIME)
-        .with_http_client(client.build()?)
+        .with_http_client(CountingRejections { client: client.build()?, rejected })
         .build()?;
     exporter.set_resource(&resource(node));
     Ok(exporter)

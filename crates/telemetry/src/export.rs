@@ -39,7 +39,8 @@ pub fn start(args: &TraceArgs, node: &Node) -> anyhow::Result<Option<Exporting>>
     let Some(endpoint) = args.otlp_endpoint.as_ref().filter(|it| !it.is_empty()) else {
         return Ok(None);
     };
-    let exporter = collector::exporter(endpoint, node).context("cannot use --otlp-endpoint")?;
+    let exporter =
+        collector::exporter(endpoint, node, &DROPPED).context("cannot use --otlp-endpoint")?;
     let runtime = Builder::new_current_thread().thread_name(THREAD_NAME).enable_all().build()?;
     let (queue, waiting) = sync_channel(QUEUE);
     WAITING.set(queue).ok().context("this process already sends spans")?;
@@ -68,7 +69,7 @@ pub fn record(call: Finished) {
     }
 }
 
-/// The spans that found the queue full, or whose request to the collector failed.
+/// The spans that found the queue full, or that the collector did not take.
 pub fn dropped_spans() -> u64 {
     DROPPED.load(Relaxed)
 }

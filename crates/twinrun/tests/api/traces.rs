@@ -182,3 +182,31 @@ fn a_silent_collector_costs_only_spans() {
     });
     assert!(ended.iter().all(|(_, status)| status.success()), "{ended:?}");
 }
+
+#[test]
+fn spans_that_a_collector_rejects_with_a_200_are_counted() {
+    use std::io::{Read, Write};
+
+    /// Its body is a `partial_success` with one rejected span.
+    const ANSWER: &[u8] =
+        b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 4\r\n\r\n\x0a\x02\x08\x01";
+    let collector = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", collector.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut stream in collector.incoming().flatten() {
+            _ = stream.read(&mut [0]).and_then(|_| stream.write_all(ANSWER));
+            _ = stream.read_to_end(&mut Vec::new());
+        }
+    });
+    let rig = Rig::start(|options| options.send_spans_to(&endpoint));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let access = Access::read(rig.cluster.manifest_file()).unwrap();
+        let (entity, body) = ("account/alice".parse().unwrap(), r#"{"amount":1}"#.into());
+        let call = Invocation::from_canonical_json(entity, "deposit", "key", body).unwrap();
+        let client = Client::connect(&access).await.unwrap();
+        client.invoke_raw(call.traced(&traceparent(1, true))).await.unwrap();
+    });
+    eventually("the rejection is counted", || {
+        (rig.metric("twinrun_dropped_spans_total") > 0.0).then_some(())
+    });
+}
