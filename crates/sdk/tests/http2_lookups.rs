@@ -60,8 +60,11 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, upgrade: &'static
 async fn multiplex(stream: impl AsyncRead + AsyncWrite + Unpin) {
     let handshake = h2::server::Builder::new().max_concurrent_streams(STREAMS).handshake(stream);
     let mut connection = handshake.await.unwrap();
-    while let Some(Ok((request, caller))) = connection.accept().await {
+    let mut is_marked = false;
+    while let Some(Ok((mut request, caller))) = connection.accept().await {
         match request.uri().path() {
+            "/mark" => is_marked = true,
+            "/unless-marked" if is_marked => *request.uri_mut() = "/fail".parse().unwrap(),
             "/freeze" => std::future::pending().await,
             "/close" => return,
             "/leave" => connection.graceful_shutdown(),
@@ -212,6 +215,21 @@ async fn a_connection_that_ends_or_falls_silent_is_replaced() {
     };
     let all = join_all(["/freeze", "/close", "/leave"].map(recover_from));
     timeout(Duration::from_secs(60), all).await.expect("a lookup went to a dead connection");
+}
+
+#[tokio::test]
+async fn a_busy_connection_is_replaced_within_a_minute() {
+    let http = plain().await;
+    get(&http, "/mark").await.unwrap();
+    assert!(get(&http, "/unless-marked").await.is_err());
+    for _ in 0..60 {
+        get(&http, "/").await.unwrap();
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        tokio::time::resume();
+    }
+    let http = multiplexing(http).await;
+    assert!(get(&http, "/unless-marked").await.is_ok());
 }
 
 #[tokio::test]

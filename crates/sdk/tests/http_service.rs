@@ -172,6 +172,34 @@ async fn a_request_that_was_written_is_never_written_again() {
 }
 
 #[tokio::test]
+async fn a_lookup_that_crosses_a_close_is_asked_once_more_on_a_new_connection() {
+    for (last, is_answered) in [(Act::Say(OK.into()), true), (Act::Close, false)] {
+        let server = server(&[Act::Say(OK.into()), Act::Close, last]).await;
+        let http = Http::new(&server.url).unwrap();
+        http.call(HttpRequest::get("/"), &Call::lookup()).await.unwrap();
+        let second = http.call(HttpRequest::get("/"), &Call::lookup()).await;
+        assert_eq!(second.is_ok(), is_answered, "{second:?}");
+        assert_eq!(
+            (server.seen.requests.lock().len(), server.seen.connections.load(SeqCst)),
+            (3, 2)
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_connection_that_is_never_idle_is_replaced_within_a_minute() {
+    let server = server(&[Act::Say(OK.into())]).await;
+    let http = Http::new(&server.url).unwrap();
+    for _ in 0..120 {
+        http.call(payout(), &effect()).await.unwrap();
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_millis(500)).await;
+        tokio::time::resume();
+    }
+    assert!(server.seen.connections.load(SeqCst) > 1);
+}
+
+#[tokio::test]
 async fn a_connection_that_closed_while_idle_costs_no_outcome() {
     let mut server = server(&[Act::SayAndClose]).await;
     let http = Http::new(&server.url).unwrap();

@@ -11,16 +11,17 @@ use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::Instant;
 use twinrun_handler::http::{HEAD_BYTES, HttpResponse};
 use twinrun_net::SocketPermit;
 use twinrun_proto::limits;
 
-use super::endpoint::Endpoint;
 #[cfg(test)]
 use super::endpoint::KEEPALIVE;
+use super::endpoint::{Endpoint, LIFETIME};
 use super::fenced::{Fence, Fenced};
 use super::message::{self, Outgoing};
-use super::tls::Tls;
+use super::tls::{self, Tls};
 use crate::service::{Call, Failure};
 
 /// Hyper reserves room for this many headers in each answer. Its default is 100.
@@ -30,6 +31,7 @@ pub struct Connection {
     sender: SendRequest<Full<Bytes>>,
     socket: Socket,
     fence: Fence,
+    opened: Instant,
     /// Whether its latest answer said that the server also speaks HTTP/2 without TLS.
     pub offers_http2: bool,
     _permit: Option<SocketPermit>,
@@ -39,6 +41,8 @@ pub enum Exchange {
     Answered(HttpResponse),
     /// The connection turned out to be closed before any of this request was written.
     Closed,
+    /// It ended with no answer begun, after some of the request may have been written.
+    Broken(Failure),
 }
 
 /// hyper's reading and writing, or `None` once that has ended.
@@ -78,13 +82,14 @@ impl Connection {
             sender,
             socket: Socket(Some(Box::pin(socket))),
             fence,
+            opened: Instant::now(),
             offers_http2: false,
             _permit: None,
         })
     }
 
-    pub fn is_open(&self) -> bool {
-        self.socket.0.is_some()
+    pub fn can_be_reused(&self) -> bool {
+        self.socket.0.is_some() && self.opened.elapsed() < LIFETIME
     }
 
     pub async fn exchange(&mut self, request: Outgoing, call: &Call) -> Result<Exchange, Failure> {
@@ -99,8 +104,10 @@ impl Connection {
             let (head, body) = match sender.try_send_request(request.map(Full::new)).await {
                 Ok(response) => response.into_parts(),
                 Err(mut error) => {
-                    let unwritten = error.take_message().map(|_| Exchange::Closed);
-                    return unwritten.ok_or_else(|| unanswered(error.into_error()));
+                    return match error.take_message() {
+                        Some(_unwritten) => Ok(Exchange::Closed),
+                        None => unanswered(error.into_error()),
+                    };
                 }
             };
             *offers_http2 = message::offers_http2(&head);
@@ -129,8 +136,17 @@ impl Socket {
 
 /// Some of the request may be written, so no error proves it unsent. That holds for a TLS alert too: a
 /// server may act on a request, and only then find that the certificate has expired or is revoked.
-fn unanswered(error: hyper::Error) -> Failure {
-    if error.is_parse() { Failure::unreadable(error) } else { message::broken(error.into()) }
+fn unanswered(error: hyper::Error) -> Result<Exchange, Failure> {
+    if error.is_parse() {
+        return Err(Failure::unreadable(error));
+    }
+    if tls::is_failed_renegotiation(&error) {
+        return Err(Failure::unreadable(
+            "the server wanted to renegotiate TLS, which is not supported: \
+             have it ask for a client certificate in its first handshake",
+        ));
+    }
+    Ok(Exchange::Broken(message::broken(error.into())))
 }
 
 #[tokio::test]
@@ -138,24 +154,29 @@ async fn a_certificate_alert_proves_nothing_once_the_request_is_written() {
     use std::pin::Pin;
     use std::task::{Context, Poll, ready};
 
+    use rustls::AlertDescription::{self, CertificateRevoked, HandshakeFailure};
     use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadBuf};
 
     /// Reads the server's close as an alert.
-    struct Revoked<R>(R);
+    struct Alerting<R>(R, AlertDescription);
 
-    impl<R: AsyncRead + Unpin> AsyncRead for Revoked<R> {
+    impl<R: AsyncRead + Unpin> AsyncRead for Alerting<R> {
         fn poll_read(
             mut self: Pin<&mut Self>,
             cx: &mut Context,
             buf: &mut ReadBuf,
         ) -> Poll<io::Result<()>> {
             ready!(Pin::new(&mut self.0).poll_read(cx, buf))?;
-            let alert = rustls::Error::AlertReceived(rustls::AlertDescription::CertificateRevoked);
+            let alert = rustls::Error::AlertReceived(self.1);
             Poll::Ready(if buf.filled().is_empty() { Err(io::Error::other(alert)) } else { Ok(()) })
         }
     }
 
-    for answers in [0, 1] {
+    for (answers, alert, cause) in [
+        (0, CertificateRevoked, "Revoked"),
+        (1, CertificateRevoked, "Revoked"),
+        (0, HandshakeFailure, "renegotiate"),
+    ] {
         let (client, mut server) = tokio::io::duplex(4096);
         tokio::spawn(async move {
             for nth in 0..=answers {
@@ -167,14 +188,19 @@ async fn a_certificate_alert_proves_nothing_once_the_request_is_written() {
         });
         let (reader, writer) = tokio::io::split(client);
         let mut connection =
-            Connection::over(tokio::io::join(Revoked(reader), writer), None).await.unwrap();
+            Connection::over(tokio::io::join(Alerting(reader, alert), writer), None).await.unwrap();
         let call =
             Call::effect("0".repeat(36).parse().unwrap(), std::time::Instant::now() + KEEPALIVE);
         for _ in 0..answers {
-            assert!(connection.exchange(Outgoing::default(), &call).await.is_ok());
+            let exchange = connection.exchange(Outgoing::default(), &call).await;
+            assert!(matches!(exchange, Ok(Exchange::Answered(_))));
         }
-        let failure = connection.exchange(Outgoing::default(), &call).await.err().unwrap();
-        assert!(matches!(failure, Failure::Unknown(_)), "{failure:?}");
+        let (Ok(Exchange::Broken(failure)) | Err(failure)) =
+            connection.exchange(Outgoing::default(), &call).await
+        else {
+            panic!("it was answered, or taken for unsent");
+        };
+        assert!(matches!(&failure, Failure::Unknown(why) if why.contains(cause)), "{failure:?}");
     }
 }
 

@@ -16,6 +16,9 @@ use super::tls::Tls;
 pub const CONNECT_TIME: Duration = Duration::from_secs(5);
 /// A connection that waits long for an answer is probed, so that no firewall forgets it.
 pub const KEEPALIVE: Duration = Duration::from_secs(60);
+/// An older connection is replaced however busy it is. A service that fails over by DNS may keep its
+/// old address's connections open, and only a new one looks the name up again.
+pub const LIFETIME: Duration = Duration::from_secs(30);
 
 pub struct Endpoint {
     pub host: String,

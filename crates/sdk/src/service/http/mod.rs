@@ -37,7 +37,7 @@ const EFFECT_IDLE_MAX: Duration = Duration::from_secs(1);
 /// Gives the text of a file.
 pub(crate) type ReadFile<'a> = &'a dyn Fn(&Path) -> anyhow::Result<String>;
 
-/// An HTTP server behind one URL. It is given each request once, and redirects are not followed.
+/// An HTTP server behind one URL. It is given each effect once, and redirects are not followed.
 /// Lookups use HTTP/2 if the server offers it, and all else uses HTTP/1.1.
 ///
 /// Effects carry their key as `Idempotency-Key`. To sign requests, wrap this in a [`Service`] of
@@ -243,6 +243,7 @@ impl Http {
         call: &Call,
     ) -> Result<HttpResponse, Failure> {
         let pool = if call.effect.is_some() { &self.effects } else { &self.lookups };
+        let mut needs_new_connection = false;
         loop {
             let request = self.outgoing(request, call)?;
             let (pooled, lease) = match call.effect {
@@ -252,6 +253,7 @@ impl Http {
                     (pooled, Some(lease))
                 }
             };
+            let pooled = pooled.filter(|_| !needs_new_connection);
             let reused = pooled.is_some();
             let mut connection = match pooled {
                 Some(connection) => connection,
@@ -272,6 +274,11 @@ impl Http {
                 Exchange::Closed => {
                     return Err(Failure::Unsent("the server closed the connection".into()));
                 }
+                // The request may have crossed the close of an idle connection, as at a proxy's reload.
+                Exchange::Broken(_) if reused && call.effect.is_none() => {
+                    needs_new_connection = true;
+                }
+                Exchange::Broken(failure) => return Err(failure),
             }
         }
     }

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 use twinrun_handler::http::{HEAD_BYTES, HttpResponse};
 use twinrun_proto::limits::BODY_BYTES;
 
-use super::endpoint::{CONNECT_TIME, Endpoint};
+use super::endpoint::{CONNECT_TIME, Endpoint, LIFETIME};
 use super::message::{self, Outgoing};
 use super::pool::IDLE_MAX;
 use crate::service::Failure;
@@ -133,9 +133,22 @@ impl Multiplexer {
         }
         local.next_attempt = Some(now + RETRY_AFTER);
         let Ok(authority) = Authority::try_from(host) else { return };
-        let (endpoint, local) = (endpoint.clone(), Arc::downgrade(shared));
+        Opener { endpoint: endpoint.clone(), authority, local: Arc::downgrade(shared) }.start();
+    }
+}
+
+/// Opens one thread's connection, which takes the place of any that it has.
+#[derive(Clone)]
+struct Opener {
+    endpoint: Arc<Endpoint>,
+    authority: Authority,
+    local: Weak<Mutex<Local>>,
+}
+
+impl Opener {
+    fn start(self) {
         tokio::spawn(async move {
-            if let Err(error) = connect(&endpoint, authority, &local).await {
+            if let Err(error) = connect(&self).await {
                 tracing::debug!(%error, "a service's lookups go over HTTP/1.1");
             }
         });
@@ -143,23 +156,20 @@ impl Multiplexer {
 }
 
 /// Returns once the connection has closed.
-async fn connect(
-    endpoint: &Endpoint,
-    authority: Authority,
-    local: &Weak<Mutex<Local>>,
-) -> anyhow::Result<()> {
+async fn connect(opener: &Opener) -> anyhow::Result<()> {
+    let endpoint = &opener.endpoint;
     let Some(tls) = &endpoint.tls else {
         let (stream, _permit) = endpoint.connect(CONNECT_TIME, |it| async { Ok(it) }).await?;
-        return drive(stream, (Scheme::HTTP, authority), local).await;
+        return drive(stream, Scheme::HTTP, opener).await;
     };
     let (stream, _permit) = endpoint.connect(CONNECT_TIME, |it| tls.connect_for_http2(it)).await?;
-    drive(stream, (Scheme::HTTPS, authority), local).await
+    drive(stream, Scheme::HTTPS, opener).await
 }
 
 async fn drive(
     stream: impl AsyncRead + AsyncWrite + Unpin,
-    origin: (Scheme, Authority),
-    local: &Weak<Mutex<Local>>,
+    scheme: Scheme,
+    opener: &Opener,
 ) -> anyhow::Result<()> {
     let (sender, mut connection) = client::Builder::new()
         .enable_push(false)
@@ -177,9 +187,9 @@ async fn drive(
         pong = timeout(CONNECT_TIME, pings.ping(Ping::opaque())) => { pong??; }
         closed = &mut connection => return Ok(closed?),
     }
-    let health = Arc::default();
-    let closing = close_when_idle(local, Arc::downgrade(&health));
-    *local.upgrade().ok_or(io::Error::other("the service is gone"))?.lock() = Local {
+    let (health, origin) = (Arc::default(), (scheme, opener.authority.clone()));
+    let closing = close_when_idle_or_old(opener, Arc::downgrade(&health));
+    *opener.local.upgrade().ok_or(io::Error::other("the service is gone"))?.lock() = Local {
         connection: Some(Multiplexed { sender, origin, health, progress: None }),
         next_attempt: Some(Instant::now() + REOPEN_AFTER),
     };
@@ -189,12 +199,19 @@ async fn drive(
     }
 }
 
-async fn close_when_idle(local: &Weak<Mutex<Local>>, health: Weak<Health>) {
+async fn close_when_idle_or_old(opener: &Opener, health: Weak<Health>) {
     let (answers, mut before) = (|| health.upgrade().map(|it| it.answers.load(Relaxed)), None);
-    while std::mem::replace(&mut before, answers()) != before {
-        sleep(IDLE_MAX / 2).await;
+    let idling = async {
+        while std::mem::replace(&mut before, answers()) != before {
+            sleep(IDLE_MAX / 2).await;
+        }
+    };
+    if timeout(LIFETIME, idling).await.is_err() {
+        // It serves until its successor is open, or a busy thread would fall back to HTTP/1.1.
+        opener.clone().start();
+        sleep(CONNECT_TIME).await;
     }
-    if let Some(local) = local.upgrade() {
+    if let Some(local) = opener.local.upgrade() {
         local.lock().connection.take_if(|it| Arc::as_ptr(&it.health) == health.as_ptr());
     }
 }

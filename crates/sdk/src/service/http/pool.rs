@@ -93,7 +93,7 @@ impl Pool {
     }
 
     pub fn put(&self, connection: Connection, lease: Option<Lease>) {
-        if !connection.is_open() {
+        if !connection.can_be_reused() {
             return;
         }
         std::mem::forget(lease);

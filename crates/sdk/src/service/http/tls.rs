@@ -1,5 +1,6 @@
 //! TLS to a service, with or without a client certificate.
 
+use std::error::Error as _;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
@@ -12,7 +13,7 @@ use parking_lot::Mutex;
 use rustls::client::ResolvesClientCert;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::sign::CertifiedKey;
-use rustls::{ClientConfig, ProtocolVersion, RootCertStore, SignatureScheme};
+use rustls::{AlertDescription, ClientConfig, ProtocolVersion, RootCertStore, SignatureScheme};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -90,6 +91,13 @@ fn roots_of(
         return Err(bad("found no certificate authority to check the server against"));
     }
     Ok(Arc::new(roots))
+}
+
+/// Of an error that came after the handshake. Only a second one can fail then, and rustls refuses those.
+pub fn is_failed_renegotiation(error: &hyper::Error) -> bool {
+    let io = error.source().and_then(|it| it.downcast_ref::<io::Error>());
+    let tls = io.and_then(io::Error::get_ref).and_then(|it| it.downcast_ref());
+    matches!(tls, Some(rustls::Error::AlertReceived(AlertDescription::HandshakeFailure)))
 }
 
 impl Tls {
