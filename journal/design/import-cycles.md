@@ -24,7 +24,8 @@ Counted at `f09d7016`. A cycle is a largest set of siblings that all depend on e
 | `shard` | 5 | 13 | The inbox forwards sends with a split's control messages. Both are now in `sends`, and interventions, which need effects, are above it. |
 
 Those four have none now. Eight others were counted and left: `proto` (39 modules in cycles), `net` (18), `storage` (13), `scheduler` (10),
-`http` (7), and `replication`, `sdk` and `server` (4 each).
+`http` (7), and `replication`, `sdk` and `server` (4 each). Of those, `net`, `http` and `replication` have since joined the check.
+`proto` has not: nearly all its modules are in one cycle, by way of `names`, `view` and `request`.
 
 ## A wrong guess
 

@@ -20,6 +20,7 @@
 pub mod consensus;
 pub mod entry;
 pub mod forks;
+mod landmarks;
 pub mod lineage;
 pub mod log;
 pub mod membership;

@@ -7,11 +7,10 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinrun_proto::disk::{Damaged, LogId};
+use twinrun_proto::disk::{Damaged, LogId, TERMS_PER_RECOVERY};
 use twinrun_proto::fence::Fence;
 use twinrun_proto::{NodeId, Seal, codec};
 
-use crate::consensus::TERMS_PER_RECOVERY;
 use crate::membership::ReplicaId;
 use crate::{Log, Membership};
 

@@ -6,7 +6,7 @@ use twinrun_proto::disk::{LogEntry, LogId};
 use twinrun_proto::{Incarnation, Moment, NodeId, Seal, ShardId};
 
 use crate::entry::{Election, Vote};
-use crate::forks::Landmarks;
+use crate::landmarks::Landmarks;
 use crate::membership::{DiskId, ReplicaId};
 use crate::{Lineage, Membership};
 

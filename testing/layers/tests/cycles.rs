@@ -4,7 +4,8 @@ use std::path::Path;
 
 use twinrun_layers::cycles;
 
-const LAYERED_CRATES: &[&str] = &["client", "handler", "http", "keeper", "net", "shard"];
+const LAYERED_CRATES: &[&str] =
+    &["client", "handler", "http", "keeper", "net", "replication", "shard"];
 
 #[test]
 fn the_layered_crates_have_no_import_cycle() {

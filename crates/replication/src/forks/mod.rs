@@ -4,7 +4,6 @@
 //! always safe. `docs/internals/replication.md` gives the rules under "Forks".
 
 mod hearsay;
-mod landmarks;
 mod witnesses;
 
 use std::collections::BTreeMap;
@@ -14,9 +13,9 @@ use twinrun_proto::disk::LogId;
 use twinrun_proto::{Moment, NodeId, Quorum, Seal};
 
 use self::hearsay::Hearsay;
-pub use self::landmarks::Landmarks;
 use self::witnesses::{Witnesses, is_first_voter};
 use crate::consensus::Consensus;
+use crate::landmarks::Landmarks;
 use crate::membership::ReplicaId;
 use crate::message::{Body, Descent, Message};
 use crate::timing::FORK_HEARD_WITHIN;

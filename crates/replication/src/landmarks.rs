@@ -15,12 +15,12 @@ use crate::{Log, Membership};
 pub struct Landmarks([(LogId, Option<Seal>); 2]);
 
 impl Landmarks {
-    pub(super) fn of(log: &Log) -> Self {
+    pub(crate) fn of(log: &Log) -> Self {
         Self([log.committed(), log.last()].map(|id| (id, seal_at(log, id))))
     }
 
     /// Whether this log has the same past as the sender's. `None` if it holds neither entry.
-    pub(super) fn agree_with(&self, log: &Log) -> Option<bool> {
+    pub(crate) fn agree_with(&self, log: &Log) -> Option<bool> {
         let agrees = |&(id, theirs): &(LogId, Option<Seal>)| match theirs {
             // The sender is the faulty keeper, so this one is not.
             None => Some(true),
