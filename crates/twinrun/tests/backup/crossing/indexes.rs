@@ -18,9 +18,10 @@ pub fn assert_agreed(site: &Site, export: &Export) {
         expected.extend(pouches.into_iter().map(|pouch| (format!("{coin:?}"), pouch)));
     }
     // A late outcome or posting can leave a coin in a deleted pouch, which has no entries.
-    let deleted =
-        Vec::from_iter(export.all("entity").into_iter().filter(|it| it["deleted"] == true));
-    expected.retain(|(_, pouch)| deleted.iter().all(|it| it["entity"] != **pouch));
+    expected.retain(|(_, pouch)| {
+        let record = site.runtime.block_on(site.client.get_raw(&pouch.parse().unwrap()));
+        !record.unwrap().unwrap().is_deleted()
+    });
     assert!(expected.len() > 100);
     for lookup in [ascending.clone(), ascending.descending()] {
         let mut pages = vec![page(site, &lookup, None)];
