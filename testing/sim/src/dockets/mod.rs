@@ -190,8 +190,9 @@ impl Cluster {
 
     /// `None` for a docket that is deleted.
     fn last_stamps(&mut self) -> Result<Vec<Option<Vec<usize>>>, Failure> {
+        let dockets = 0..self.record.dockets.count();
         let stamps = |docket| Ok(self.last_state::<Docket>(entity_of(docket))?.map(|it| it.stamps));
-        (0..self.record.dockets.count()).map(stamps).collect()
+        dockets.map(stamps).collect()
     }
 
     /// The index must have just what the states have. Only other builds' writes may call for a fill.
