@@ -76,6 +76,7 @@ impl Cluster {
     }
 
     pub(crate) fn hold_clients(&mut self, is_held: bool) {
+        self.record.dockets.follow_hold(is_held);
         for nth in 0..self.clients.len() {
             self.clients[nth].hold(is_held);
             while let Some(finished) = self.clients[nth].poll_finished() {

@@ -64,7 +64,9 @@ pub fn judge(
         if *is_complete && is_steady && found.peek().is_none() {
             return Err(format!("it lacks docket {docket}, whose last stamp is {possible:?}"));
         } else if let Some(entry) = found.find(|it| !possible.contains(&it.call)) {
-            return Err(format!("it has {entry:?}, where the stamp is one of {possible:?}"));
+            return Err(format!(
+                "it has {entry:?}, where the stamp is one of {possible:?} in {stamps:?}"
+            ));
         }
     }
     Ok(())

@@ -44,6 +44,7 @@ pub(crate) struct Dockets {
     /// The lookups that have begun since then, as they end.
     searches: Rc<RefCell<Vec<Search>>>,
     has_just_succeeded: bool,
+    are_clients_held: bool,
     has_had_other_indexes: bool,
 }
 
@@ -62,12 +63,19 @@ impl Dockets {
         handlers::register(app, build)
     }
 
+    /// Nobody may hear from a cluster after the cut that will replace it, so no lookup that is open then counts.
+    pub fn follow_hold(&mut self, are_clients_held: bool) {
+        self.searches = Rc::new(self.searches.take().into());
+        (self.are_clients_held, self.has_just_succeeded) = (are_clients_held, false);
+    }
+
     pub fn note(&mut self, nth: usize, now: Moment, result: &Result<Answer, Error>) {
         if let Ok(Answer::Concluded(outcome)) = result
             && let (End::Committed { .. }, Sends::Committed) =
                 (&outcome.conclusion.end, &outcome.sends)
         {
-            (self.calls[nth].succeeded, self.has_just_succeeded) = (Some(now), true);
+            (self.calls[nth].succeeded, self.has_just_succeeded) =
+                (Some(now), !self.are_clients_held);
         }
     }
 
