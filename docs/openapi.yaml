@@ -283,6 +283,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/since'
         - $ref: '#/components/parameters/entityType'
+        - $ref: '#/components/parameters/part'
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/prefer'
@@ -298,6 +299,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/since'
         - $ref: '#/components/parameters/entityType'
+        - $ref: '#/components/parameters/part'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/prefer'
       requestBody:
@@ -865,6 +867,7 @@ components:
     cursor: {name: cursor, in: query, description: The `next` of the page before, schema: *text}
     since: {name: since, in: query, description: 'Without a cursor, start at this RFC 3339 time, or `now`', schema: *text}
     entityType: {name: type, in: query, description: Only the entities of this type, schema: {$ref: '#/components/schemas/Identifier'}}
+    part: {name: part, in: query, description: 'Only this part of the entities, from 1/N to N/N with N at most 1024. A cursor keeps its part, and refuses another', example: 3/16, schema: {type: string, pattern: '^[0-9]+/[0-9]+$'}}
     revision: {name: revision, in: query, required: true, description: 'Refuse the change if its subject has changed after this revision', schema: {type: integer, minimum: 0}}
     force: {name: force, in: query, description: Go ahead even if a build cannot read what it takes over. The audit log says so, schema: {type: boolean, default: false}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}

@@ -126,3 +126,12 @@ def test_the_asyncio_client_lists_the_same_commits(client: Client, account: str)
         assert [it for it in feed if it.entity == account] == history[::-1]
 
     asyncio.run(check())
+
+
+def test_an_entity_is_in_one_part_of_the_feed(client: Client, account: str) -> None:
+    start = next(client.changes(since="now")).cursor
+    client.invoke(account, "deposit", {"amount": 1}, key="k")
+    pages = [page for nth in (1, 2, 3) for page in client.changes(start, part=f"{nth}/3")]
+    assert [it.version for page in pages for it in page.commits if it.entity == account] == [1]
+    with pytest.raises(twinrun.Refused, match="follows the part"):
+        next(client.changes(pages[0].cursor, part="1/4"))

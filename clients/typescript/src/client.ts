@@ -55,6 +55,8 @@ export interface ChangesOptions extends CallOptions {
   since?: Date | string;
   /** Leaves out the entities of other types. */
   entityType?: string;
+  /** Only this share of the entities, such as `'3/16'`, each with all its commits. Give each reader another part, from `'1/16'` to `'16/16'`. */
+  part?: string;
   /** Waits for more commits, and does not end. */
   follow?: boolean;
   pageSize?: number;

@@ -114,8 +114,8 @@ export function history(entity: string, { after, before, order, pageSize = PAGE_
   return { method: 'GET', target: `${entityPath(entity)}/history?${selection}` };
 }
 
-export function changes({ since, entityType, follow = false, pageSize = PAGE_SIZE }: ChangesOptions, cursor: string | undefined): Operation {
-  const target = `/v1/changes?${query({ since: time(since), type: entityType, limit: pageSize })}`;
+export function changes({ since, entityType, part, follow = false, pageSize = PAGE_SIZE }: ChangesOptions, cursor: string | undefined): Operation {
+  const target = `/v1/changes?${query({ since: time(since), type: entityType, part, limit: pageSize })}`;
   // Until the client has a cursor, a resend would start the feed at a later "now".
   const isPoll = follow && Boolean(cursor);
   // The cursor of a cluster with thousands of shards does not fit in a URL.

@@ -91,3 +91,11 @@ test('the feed resumes from a cursor, and waits for news until it is stopped', a
   assert.deepEqual(keys(news), ['new']);
   await deposit;
 });
+
+test('an entity is in one part of the feed', async () => {
+  const [account, [start]] = [newAccount(), await all(client.changes({ since: 'now' }))];
+  await client.invoke(account, 'deposit', { amount: 1 }, { key: 'k' });
+  const pages = (await Promise.all(['1/3', '2/3', '3/3'].map((part) => all(client.changes({ cursor: start?.cursor, part }))))).flat();
+  assert.equal(pages.flatMap((page) => page.commits).filter((it) => it.entity === account).length, 1);
+  await assert.rejects(all(client.changes({ cursor: pages[0]?.cursor, part: '1/4' })), /follows the part/);
+});

@@ -82,7 +82,8 @@ fn feed_start(request: &Request, is_posted: bool) -> Result<FeedCursor, Problem>
         false => request.query("cursor")?,
     };
     let (since, kind) = (request.query::<String>("since")?, request.query::<String>("type")?);
-    Ok(FeedCursor::chosen(cursor, since.as_deref(), kind.as_deref())?)
+    let cursor = FeedCursor::chosen(cursor, since.as_deref(), kind.as_deref())?;
+    Ok(request.query("part")?.into_iter().try_fold(cursor, FeedCursor::of_part)?)
 }
 
 /// `is_answer` reads the request again. Damage to the request's own bytes then fails its digests.

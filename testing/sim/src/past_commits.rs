@@ -2,7 +2,8 @@
 
 use twinrun_proto::admin::{AdminAnswer, ShardAsk};
 use twinrun_proto::commits::{
-    FeedAsk, FeedFilter, FeedPart, FeedPosition, HistoryAsk, PastAsk, PastCommit,
+    FeedAsk, FeedFilter, FeedPart, FeedPosition, HistoryAsk, PartOfSlots, Partition, PastAsk,
+    PastCommit,
 };
 use twinrun_proto::{Entity, Seal, ShardId};
 
@@ -31,12 +32,14 @@ pub(crate) struct Consumer {
     shard: ShardId,
     position: FeedPosition,
     mark: Seal,
+    filter: FeedFilter,
     commits: Vec<PastCommit>,
 }
 
 impl Consumer {
     fn of(shard: ShardId) -> Self {
-        Self { shard, position: FeedPosition::START, mark: Seal::default(), commits: Vec::new() }
+        let (mark, filter, commits) = Default::default();
+        Self { shard, position: FeedPosition::START, mark, filter, commits }
     }
 }
 
@@ -47,6 +50,7 @@ impl Cluster {
         for shard in (0..self.shard_count()).map(ShardId) {
             let feed = self.read_feed(shard)?;
             self.check_resumption(shard, &feed)?;
+            self.check_a_part(shard, &feed)?;
             feeds.push((shard, feed));
         }
         let view = self.newest_view();
@@ -86,6 +90,27 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+
+    /// A reader of one part gets exactly that part's commits, from the disks and from the archive.
+    fn check_a_part(&mut self, shard: ShardId, feed: &Feed) -> Result<(), Failure> {
+        if feed.gap.is_some() {
+            return Ok(());
+        }
+        let roots = self.newest_view().slots.roots();
+        let part = Partition::new(1 + 2 * shard.0 % (2 * roots), 2 * roots).expect("roots are few");
+        let part = PartOfSlots { part, roots };
+        let mut consumer = Consumer::of(shard);
+        consumer.filter.part = Some(part);
+        while !self.consume(&mut consumer, 1000)?.ok_or_else(|| expired(&consumer))? {}
+        let wanted = Vec::from_iter(feed.commits.iter().filter(|it| part.has(&it.entity)).cloned());
+        // Timers may have added commits since the whole feed was read.
+        if consumer.commits.starts_with(&wanted)
+            && consumer.commits.iter().all(|it| part.has(&it.entity))
+        {
+            return Ok(());
+        }
+        Err(Failure::new("History", format!("a part of the feed has other commits: {consumer:?}")))
     }
 
     /// Whether the cursor of a reader who starts at the shard's oldest commit expires on the way.
@@ -156,7 +181,7 @@ impl Cluster {
 
     fn check_start_at_now(&mut self, shard: ShardId) -> Result<(), Failure> {
         let mut consumer = Consumer::of(shard);
-        let filter = FeedFilter { since: FeedFilter::NOW, entity_type: None };
+        let filter = FeedFilter::since(FeedFilter::NOW);
         let ask = FeedAsk { from: consumer.position, filter, limit: 1 };
         let part = self.feed_part(shard, ask)?.ok_or_else(|| expired(&consumer))?;
         (consumer.position, consumer.mark) = (part.next, part.next_mark);
@@ -198,7 +223,7 @@ impl Cluster {
 
     /// Reads a page. Gives whether it is the last, or `None` if the consumer's cursor has expired.
     fn consume(&mut self, consumer: &mut Consumer, limit: u32) -> Result<Option<bool>, Failure> {
-        let ask = FeedAsk { from: consumer.position, filter: FeedFilter::default(), limit };
+        let ask = FeedAsk { from: consumer.position, filter: consumer.filter.clone(), limit };
         let Some(part) = self.feed_part(consumer.shard, ask)? else { return Ok(None) };
         if part.from_mark != consumer.mark {
             return Ok(None);

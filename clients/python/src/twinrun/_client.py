@@ -199,6 +199,7 @@ class Client(_BaseClient):
         *,
         since: Time = None,
         entity_type: str | None = None,
+        part: str | None = None,
         follow: bool = False,
         page_size: int = PAGE_SIZE,
         timeout: float | None = None,
@@ -208,9 +209,12 @@ class Client(_BaseClient):
         A page may be empty, for the sake of its cursor: the first of a start from `since`, and one
         that has moved past the caller's last cursor, which could otherwise expire.
 
+        With a `part` such as "3/16", it has only that share of the entities, each with all its
+        commits. Give each reader another part, from "1/16" to "16/16".
+
         With `follow` it waits for more, for ever. Otherwise it ends once it has caught up.
         """
-        page_at = _operations.changes(since, entity_type, page_size, follow)
+        page_at = _operations.changes(since, entity_type, part, page_size, follow)
         saves_cursors = since is not None or bool(cursor)
         while True:
             page, has_more = self._run(page_at(cursor), timeout)
@@ -402,11 +406,12 @@ class AsyncClient(_BaseClient):
         *,
         since: Time = None,
         entity_type: str | None = None,
+        part: str | None = None,
         follow: bool = False,
         page_size: int = PAGE_SIZE,
         timeout: float | None = None,
     ) -> AsyncIterator[Changes]:
-        page_at = _operations.changes(since, entity_type, page_size, follow)
+        page_at = _operations.changes(since, entity_type, part, page_size, follow)
         saves_cursors = since is not None or bool(cursor)
         while True:
             page, has_more = await self._run(page_at(cursor), timeout)

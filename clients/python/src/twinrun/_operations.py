@@ -208,10 +208,10 @@ def history(
 
 
 def changes(
-    since: Time, entity_type: str | None, limit: int, follow: bool
+    since: Time, entity_type: str | None, part: str | None, limit: int, follow: bool
 ) -> Callable[[str | None], Operation[tuple[Changes, bool]]]:
     """Gives the request for the page at any cursor, and for whether more commits are ready."""
-    target = f"/v1/changes?{_query(since=_time(since), type=entity_type, limit=limit)}"
+    target = f"/v1/changes?{_query(since=_time(since), type=entity_type, part=part, limit=limit)}"
 
     def decode(page: Answer) -> tuple[Changes, bool]:
         return Changes(_commits(page), page["next"]), page["more"]

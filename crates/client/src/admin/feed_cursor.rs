@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinrun_proto::commits::{FeedFilter, FeedPosition};
+use twinrun_proto::commits::{FeedFilter, FeedPosition, PartOfSlots, Partition};
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::{Entity, Seal, ShardId, TimelineId, Timestamp, codec};
 
@@ -39,7 +39,7 @@ impl FeedCursor {
 
     /// Leaves out the commits before this time.
     pub fn since(time: Timestamp) -> Self {
-        Self { filter: FeedFilter { since: time, entity_type: None }, ..Self::default() }
+        Self { filter: FeedFilter::since(time), ..Self::default() }
     }
 
     /// What a request's parameters select. `since` is `now` or an RFC 3339 time, and like any start
@@ -64,6 +64,16 @@ impl FeedCursor {
         match self.filter.entity_type.get_or_insert(entity_type.into()) {
             kept if *kept == entity_type => Ok(self),
             kept => Err(Error::bad_request(format_args!("the cursor follows the type {kept}"))),
+        }
+    }
+
+    /// Leaves out the entities of the other parts, as does every cursor that follows from it. So a cursor
+    /// of the whole feed can start a reader of each part.
+    pub fn of_part(mut self, part: Partition) -> Result<Self, Error> {
+        // Its first page learns how many roots the cluster has.
+        match self.filter.part.get_or_insert(PartOfSlots { part, roots: 1 }).part {
+            kept if kept == part => Ok(self),
+            kept => Err(Error::bad_request(format_args!("the cursor follows the part {kept}"))),
         }
     }
 
@@ -174,12 +184,24 @@ mod tests {
     #[test]
     fn a_cursor_of_release_0_4_keeps_its_text() {
         const MARKED: u8 = 2;
+        let filter = (Some("card"), Timestamp(8));
         let (history, positions) = (Some(TimelineId(9)), vec![(301u64, 5usize)]);
-        let text =
-            show_cursor(&(MARKED, history, positions, Some(Seal(7)), FeedFilter::default(), 4u16));
+        let text = show_cursor(&(MARKED, history, positions, Some(Seal(7)), filter, 4u16));
         let cursor: FeedCursor = text.parse().unwrap();
         assert_eq!(cursor.positions, [(ShardId(0), FeedPosition { page: 300, read: 5 })].into());
         assert_eq!(cursor.to_string(), text);
+    }
+
+    #[test]
+    fn a_cursor_keeps_its_part_and_refuses_another() {
+        let part = |text: &str| text.parse().unwrap();
+        let cursor = FeedCursor::now().of_type("card").unwrap().of_part(part("3/16")).unwrap();
+        let cursor: FeedCursor = cursor.to_string().parse().unwrap();
+        assert_eq!(cursor.clone().of_part(part("3/16")), Ok(cursor.clone()));
+        for other in ["4/16", "3/8"] {
+            let refusal = Error::bad_request("the cursor follows the part 3/16");
+            assert_eq!(cursor.clone().of_part(part(other)), Err(refusal));
+        }
     }
 
     #[test]

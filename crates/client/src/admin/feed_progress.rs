@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPart, FeedTip, PastCommit};
+use twinrun_proto::commits::{FeedAsk, FeedFilter, FeedPart, FeedTip, PartOfSlots, PastCommit};
 use twinrun_proto::slots::{Slot, SlotMap, SlotRange};
 use twinrun_proto::{Seal, Sealed, ShardId, TimelineId, Timestamp};
 
@@ -38,8 +38,12 @@ impl FeedPage {
 
     /// Returns the cursor's timeline, which is the given one on a first page.
     pub(super) fn begin(&mut self, history: TimelineId, slots: &SlotMap) -> TimelineId {
+        let FeedCursor { filter, positions, .. } = &mut self.cursor;
+        filter.part.iter_mut().for_each(|it| it.roots = slots.roots());
         for root in (0..slots.roots()).map(ShardId) {
-            self.cursor.positions.entry(root).or_default();
+            if filter.may_want(SlotRange::whole(root)) {
+                positions.entry(root).or_default();
+            }
         }
         *self.cursor.history.get_or_insert(history)
     }
@@ -115,6 +119,14 @@ impl FeedPage {
                 self.marks.insert(shard, from_mark);
                 continue;
             }
+            // A cursor that was narrowed to a part names shards that it no longer needs. No shard has
+            // ever had slots before its first.
+            let ever_held = owned.map(|it| SlotRange { last: u16::MAX, ..it });
+            if ever_held.is_some_and(|it| !self.cursor.filter.may_want(it)) {
+                self.cursor.positions.remove(&shard);
+                self.marks.remove(&shard);
+                continue;
+            }
             self.parts.extend((!commits.is_empty()).then(|| sealed.clone()));
             commits.iter().for_each(|it| self.cursor.exported.pass(it));
             self.commits.extend(commits.into_iter().filter(|it| !self.start.exported.has(it)));
@@ -145,7 +157,13 @@ impl FeedPage {
         for (parent, kept) in std::mem::take(&mut self.parents) {
             slots.range_of(parent).filter(|it| it.last <= kept.last).ok_or_else(damaged)?;
             for (child, _) in children(slots, parent).filter(|(_, slot)| !kept.contains(*slot)) {
-                self.cursor.positions.entry(child).or_default();
+                let FeedCursor { filter, positions, .. } = &mut self.cursor;
+                let misses = |it: PartOfSlots| {
+                    slots.origin_of(child).is_some_and(|(_, given)| !it.meets(given))
+                };
+                if !filter.part.is_some_and(misses) {
+                    positions.entry(child).or_default();
+                }
             }
         }
         Ok(())

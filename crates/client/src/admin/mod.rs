@@ -42,6 +42,7 @@ use std::time::Duration;
 
 use futures_util::future::{select_ok, try_join_all};
 use twinrun_proto::admin::{AdminAnswer, AdminAsk, LaneAsk, LaneStatus, ShardAsk};
+pub use twinrun_proto::commits::Partition;
 pub use twinrun_proto::deployment::Deployment;
 use twinrun_proto::limits::MESSAGE_BYTES;
 use twinrun_proto::lists::List;

@@ -3,6 +3,7 @@
 //! They are logged, and each answer is sealed as its entry is applied, so two replicas agree on it.
 
 mod cause;
+mod partition;
 pub mod protocol_4;
 mod rerun;
 mod spans;
@@ -13,6 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::cause::Cause;
+pub use self::partition::{BadPartition, PartOfSlots, Partition};
 pub use self::rerun::Rerun;
 pub use self::spans::{ColdAsk, Extent, Relocation, Scan, Span, SpanList, SpansAsk};
 use crate::names::check_identifier;
@@ -41,11 +43,10 @@ impl PastAsk {
     pub fn is_bounded(&self) -> bool {
         match self {
             Self::History(ask) => ask.entity.check().is_ok(),
-            Self::Feed(ask) => ask
-                .filter
-                .entity_type
-                .as_ref()
-                .is_none_or(|it| check_identifier("type", it).is_ok()),
+            Self::Feed(FeedAsk { filter: FeedFilter { entity_type, part, .. }, .. }) => {
+                entity_type.as_ref().is_none_or(|it| check_identifier("type", it).is_ok())
+                    && part.is_none_or(PartOfSlots::is_valid)
+            }
             Self::Spans(_) | Self::Erasable => true,
             Self::Deleted(entities) => {
                 entities.len() <= Self::MOST_ENTITIES
@@ -163,18 +164,64 @@ pub struct FeedTip {
 
 /// The default lets every commit through.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "StoredFilter", from = "StoredFilter")]
 pub struct FeedFilter {
     pub entity_type: Option<Name>,
     pub since: Timestamp,
+    #[serde(skip)]
+    pub part: Option<PartOfSlots>,
+}
+
+/// The first two are how releases up to 0.6 encoded an `Option` of the type, and then the time.
+#[derive(Serialize, Deserialize)]
+enum StoredFilter {
+    All(Timestamp),
+    OfType(Name, Timestamp),
+    InPart(Option<Name>, Timestamp, PartOfSlots),
+}
+
+impl From<FeedFilter> for StoredFilter {
+    fn from(FeedFilter { entity_type, since, part }: FeedFilter) -> Self {
+        match (entity_type, part) {
+            (None, None) => Self::All(since),
+            (Some(kind), None) => Self::OfType(kind, since),
+            (kind, Some(part)) => Self::InPart(kind, since, part),
+        }
+    }
+}
+
+impl From<StoredFilter> for FeedFilter {
+    fn from(stored: StoredFilter) -> Self {
+        match stored {
+            StoredFilter::All(since) => Self::since(since),
+            StoredFilter::OfType(kind, since) => {
+                Self { entity_type: Some(kind), since, part: None }
+            }
+            StoredFilter::InPart(entity_type, since, part) => {
+                Self { entity_type, since, part: Some(part) }
+            }
+        }
+    }
 }
 
 impl FeedFilter {
     /// No commit is this late, so a reader that wants nothing earlier is taken to each shard's end.
     pub const NOW: Timestamp = Timestamp(u64::MAX);
 
+    pub fn since(time: Timestamp) -> Self {
+        Self { since: time, ..Self::default() }
+    }
+
+    /// Whether a shard that has never had other slots than these can have made a commit that it wants.
+    pub fn may_want(&self, slots: SlotRange) -> bool {
+        self.part.is_none_or(|it| it.meets(slots))
+    }
+
     pub fn lets_through(&self, entity: &str, at: Timestamp) -> bool {
         let is_of = |kind: &Name| entity.split('/').next() == Some(kind);
-        at >= self.since && self.entity_type.as_ref().is_none_or(is_of)
+        at >= self.since
+            && self.entity_type.as_ref().is_none_or(is_of)
+            && self.part.is_none_or(|it| it.has(entity))
     }
 }
 

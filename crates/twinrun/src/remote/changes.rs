@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 use serde_json::json;
 use twinrun_client::Error;
-use twinrun_client::admin::{CommitReport, FeedCursor, PAGE_ITEMS};
+use twinrun_client::admin::{CommitReport, FeedCursor, PAGE_ITEMS, Partition};
 use twinrun_http::Problem;
 
 use super::output::remark;
@@ -28,6 +28,9 @@ pub struct Args {
     /// Only the entities of this type
     #[arg(long = "type", value_name = "TYPE")]
     entity_type: Option<String>,
+    /// Only this part of the entities, such as 3/16, so that 16 readers can share the feed
+    #[arg(long, value_name = "I/N")]
+    part: Option<Partition>,
     /// Wait for more, and do not end
     #[arg(long)]
     follow: bool,
@@ -48,8 +51,9 @@ pub async fn run(args: Args, target: &Target) -> anyhow::Result<()> {
     let read_authority = || target.access().and_then(|access| access.authority()).ok();
     let mut authority = args.follow.then(read_authority).flatten();
     let mut known_cursor = args.cursor.as_ref().map(ToString::to_string);
-    let mut cursor =
+    let start =
         FeedCursor::chosen(args.cursor, args.since.as_deref(), args.entity_type.as_deref())?;
+    let mut cursor = args.part.into_iter().try_fold(start, FeedCursor::of_part)?;
     // The first page does not wait, so that a failure cannot move a start of `now`.
     let mut wait = Duration::ZERO;
     loop {

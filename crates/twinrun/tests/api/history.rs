@@ -346,6 +346,8 @@ fn the_feed_has_every_commit_once_and_in_order_across_splits_and_a_failover() {
     let name = |n: u64| format!("a{}", n % ACCOUNTS);
     (0..ACCOUNTS).for_each(|n| rig.fund(&name(n), 1_000_000));
     let (is_done, mut live, mut cursor) = (AtomicBool::new(false), Vec::new(), String::new());
+    let part = |nth: usize| format!("/v1/changes?limit=37&part={}/3", nth + 1);
+    let (mut in_parts, mut part_cursors) = (Vec::new(), [const { String::new() }; 3]);
     std::thread::scope(|scope| {
         let payer = scope.spawn(|| {
             for n in (0..).take_while(|_| !is_done.load(Ordering::Relaxed)) {
@@ -367,13 +369,38 @@ fn the_feed_has_every_commit_once_and_in_order_across_splits_and_a_failover() {
                 let page = rig.get(&format!("/v1/changes?limit=37&cursor={cursor}")).ok();
                 live.extend(page["commits"].as_array().unwrap().iter().cloned());
                 cursor = page["next"].as_str().unwrap().into();
+                for (nth, cursor) in part_cursors.iter_mut().enumerate() {
+                    let page = rig.get(&format!("{}&cursor={cursor}", part(nth))).ok();
+                    in_parts.extend(page["commits"].as_array().unwrap().iter().cloned());
+                    *cursor = page["next"].as_str().unwrap().into();
+                }
                 (live.len() > goal || payer.is_finished()).then_some(())
             });
         }
     });
     live.extend(read(&rig, "/v1/changes?limit=1000", cursor).0);
 
-    for feed in [live, read(&rig, "/v1/changes?limit=3", String::new()).0] {
+    for (nth, cursor) in part_cursors.into_iter().enumerate() {
+        let refusal = rig.get(&format!("{}&cursor={cursor}", part((nth + 1) % 3)));
+        assert_eq!(refusal.status, 400, "{refusal:?}");
+        in_parts.extend(read(&rig, &part(nth), cursor).0);
+    }
+    // Readers of parts go on from a cursor of the whole feed, and then need not name their parts again.
+    let page = rig.get("/v1/changes?limit=200").ok();
+    let (mut narrowed, whole) = (page["commits"].as_array().unwrap().clone(), &page["next"]);
+    for nth in 1..=7 {
+        let (cursor, part) = (whole.as_str().unwrap(), format!("{nth}/7"));
+        let first = rig.get(&format!("/v1/changes?limit=1&part={part}&cursor={cursor}")).ok();
+        narrowed.extend(first["commits"].as_array().unwrap().iter().cloned());
+        let next = first["next"].as_str().unwrap();
+        let lines = json_lines(&twinrun(&rig, &["changes", "--part", &part, "--cursor", next]));
+        let rest = read(&rig, "/v1/changes?limit=50", next.into()).0;
+        assert_eq!(lines.iter().filter(|it| it.get("entity").is_some()).count(), rest.len());
+        narrowed.extend(rest);
+    }
+    assert_eq!(rig.get("/v1/changes?part=0/3").status, 400);
+
+    for feed in [live, in_parts, narrowed, read(&rig, "/v1/changes?limit=3", String::new()).0] {
         let mut by_entity = BTreeMap::<_, Vec<_>>::new();
         for commit in feed {
             by_entity

@@ -205,7 +205,7 @@ async fn check_exists(admin: &Admin, child: ShardId) -> Result<(), Error> {
     let mut view = admin.client.view();
     while child >= view.slots.next_shard() {
         let await_splits = |shard| async move {
-            let filter = FeedFilter { since: FeedFilter::NOW, entity_type: None };
+            let filter = FeedFilter::since(FeedFilter::NOW);
             let ask = FeedAsk { from: FeedPosition::START, filter, limit: 0 };
             let part = opened(admin.ask_feed(shard, ask.clone()).await?, |it| it.asked == ask)?;
             let owned =

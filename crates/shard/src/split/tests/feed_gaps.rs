@@ -42,7 +42,7 @@ fn salvaged(child_has_slots: bool) -> (Shards, FeedPosition) {
 }
 
 fn reaches_end(shards: &mut Shards, mut from: FeedPosition, since: Timestamp) -> bool {
-    let filter = FeedFilter { entity_type: Some("account".into()), since };
+    let filter = FeedFilter { entity_type: Some("account".into()), since, part: None };
     let tables = &mut shards.rig(PARENT).state.tables;
     loop {
         match feed::scan(tables, PARENT, from, (&filter, &[]), &mut Gathered::with_room(9)).unwrap()
