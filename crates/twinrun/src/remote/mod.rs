@@ -2,10 +2,12 @@
 
 mod audit;
 mod build;
+mod bulk;
 mod cancel;
 mod changes;
 mod delete;
 mod divergences;
+mod each;
 mod effects;
 mod exit;
 mod fault;
@@ -47,6 +49,8 @@ pub enum Command {
     Found(Remote<found::Args>),
     /// Run a handler on an entity
     Invoke(Remote<invoke::Args>),
+    /// Run a handler once on every entity of a type, at a set pace
+    Each(Remote<each::Args>),
     /// End an idempotency key for good, unless its invocation has already run
     Cancel(Remote<cancel::Args>),
     /// Delete an entity for good, with its history and its stored replies
@@ -124,6 +128,7 @@ pub fn run(command: Command) -> ! {
         Command::History(remote) => {
             remote.run_about(|args| Some(args.entity.clone()), history::run)
         }
+        Command::Each(remote) => remote.run(each::run),
         Command::List(remote) => remote.run(list::run),
         Command::Read(remote) => remote.run(read::run),
         Command::Changes(Remote { args, output, target }) => {

@@ -8,6 +8,7 @@ mod cancel;
 mod cli;
 mod deletions;
 mod digests;
+mod each;
 mod faults;
 mod files;
 mod gathering;

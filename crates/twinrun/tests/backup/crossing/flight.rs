@@ -15,7 +15,7 @@ use twinrun_specimens::routed::{Coin, Hop};
 use super::books::{self, coin_of};
 use super::calendars;
 use super::journeys::Journey;
-use super::prices;
+use super::{prices, rounds};
 use crate::calls::balanced_tokens;
 use crate::site::{Export, Site, eventually};
 
@@ -29,12 +29,19 @@ pub struct Flight {
     journeys: Vec<Journey>,
     /// The keys of the effects that the operator has withheld. To settle one as not performed lists a conflict.
     withheld: BTreeSet<String>,
+    round_key: String,
 }
 
 impl Flight {
     pub fn new() -> Self {
         let bank = bank::start(([127, 0, 0, 1], 0).into(), Duration::ZERO).unwrap();
-        Self { dir: TempDir::new().unwrap(), bank, journeys: Vec::new(), withheld: BTreeSet::new() }
+        Self {
+            dir: TempDir::new().unwrap(),
+            bank,
+            journeys: Vec::new(),
+            withheld: BTreeSet::new(),
+            round_key: String::new(),
+        }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -97,6 +104,7 @@ impl Flight {
         held.retain(|it| it.coin.route != [Hop::InlinePayout]);
         self.launch(site, held);
         calendars::plan(site);
+        self.round_key = rounds::begin(site);
         self.assert_whole(site);
     }
 
@@ -146,6 +154,7 @@ impl Flight {
         prices::assert_agreed(site);
         prices::revise(site);
         calendars::call_off(site);
+        rounds::finish(site, &self.round_key);
         for handler in RECEIVING_HANDLERS.iter().chain([&OUTCOME_HANDLER]) {
             site.run(&format!("handler resume {handler}"));
         }

@@ -12,6 +12,7 @@ mod calendars;
 mod flight;
 mod journeys;
 mod prices;
+mod rounds;
 
 use std::fs;
 
