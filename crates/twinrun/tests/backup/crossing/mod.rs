@@ -13,6 +13,7 @@ mod flight;
 mod indexes;
 mod journeys;
 mod prices;
+mod rounds;
 
 use std::fs;
 
