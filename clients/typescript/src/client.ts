@@ -187,7 +187,8 @@ export class Client {
 
   /** A page of an index's entries. */
   async lookup(entityType: string, index: string, options: LookupOptions = {}): Promise<IndexPage> {
-    return operations.unlessProblem<IndexPage>(await this.#call(operations.lookup(entityType, index, options), options));
+    const { entries, next, complete, fields } = operations.unlessProblem<IndexPage>(await this.#call(operations.lookup(entityType, index, options), options));
+    return { entries, next, complete, fields };
   }
 
   /** Yields these types' states as of one cut. After `CursorExpired`, start again. */
