@@ -128,6 +128,7 @@ Each file is named after its symptom.
 - [Closing the gaps in the replicas' check of order](design/send-order-gaps.md)
 - [Finding several bad workers at once](design/several-bad-workers.md)
 - [Shared data](design/shared-data.md)
+- [Indexes](design/indexes.md)
 - [Simulation, and the checks behind it](design/simulation.md)
 - [One simulation in which everything meets](design/one-simulation.md)
 - [Splitting by a fork](design/splits-by-fork.md)
