@@ -42,3 +42,17 @@ The ordered table's notes expected a split to send entries like any rows. The ch
 
 Nothing in the product. Its first failure was the judge's: a lookup had run on the old cluster after the cut of a restore, and had seen a commit that the restore lost.
 Three bugs are planted as `index-*`: a lookup that does not wait for parts, a commit that leaves an index complete, and a child that keeps old entries. The same changes, switched on in one build, each failed within two seeds.
+
+## What was measured
+
+These are pages of 50, newest first, from `crates/client/examples/index_pages.rs`. The cluster was a development build with six shards, three keepers and three workers, on 8 cores of a busy host, with no other calls.
+Each cell has the lowest and highest of three runs of 500 pages. Every page was checked.
+
+| Median, and p99, in ms | Among 100,000 entities | Among 10 million |
+| --- | --- | --- |
+| A merchant with none | 1.8 to 2.6, and 3.4 to 6.9 | 2.0 to 2.5, and 3.6 to 7.1 |
+| A merchant with 90 | 2.2 to 2.9, and 4.2 to 6.5 | 2.4 to 3.0, and 3.4 to 5.4 |
+| The merchant with a tenth of all | 3.8 to 4.0, and 8.0 to 9.4 | 3.3 to 4.1, and 5.0 to 10.0 |
+| A range that all of that merchant's have left | 14.7 to 19.3, and 25 to 43 | Over 25 s for a run. One lookup on the command line took 550. |
+
+What indexes cost a cluster that has none has not been counted.
