@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use twinrun_client::Client;
 
 use crate::audit::{Audit, Auditor, Banks, Books};
+use crate::cards::{self, Cards};
 use crate::load::{Http, Kept, Lane, Lanes, Pacer};
 use crate::measure::{Tally, Usage, Watch};
 use crate::parts::Part;
@@ -51,6 +52,8 @@ pub struct Options {
     pub part: Part,
     /// The seconds of unmeasured load with which a scenario starts.
     pub warm_up: u32,
+    /// In the `cards` mix, a capture follows its authorization by one second to this many.
+    pub capture_within: u32,
 }
 
 impl Options {
@@ -64,6 +67,7 @@ impl Options {
             threads: None,
             part: Part::WHOLE,
             warm_up: 1,
+            capture_within: cards::CAPTURE_WITHIN,
         }
     }
 }
@@ -75,6 +79,8 @@ pub struct Bench {
     pub books: Arc<Books>,
     pub banks: Banks,
     pub(crate) lanes: Lanes,
+    /// Only for the `cards` mix, which has a load and an audit of its own.
+    cards: Option<Arc<Cards>>,
     /// Each thread of each stage of each part has a random stream of its own.
     streams: AtomicU64,
     /// Last, so that a cluster of our own outlives its clients.
@@ -90,7 +96,7 @@ pub struct Stage {
     pools: Vec<Arc<Http>>,
     kept: Option<(Duration, Kept)>,
     /// When the warm-up starts.
-    start: Instant,
+    pub(crate) start: Instant,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -125,16 +131,19 @@ impl Bench {
         let access = site.access();
         let threads = options.threads.map_or_else(default_threads, NonZeroUsize::get);
         let banks = if options.workload.mix == Mix::Halvard { site.banks()? } else { &[] };
-        let bench = Self {
+        let mut bench = Self {
             client: Client::connect(&access).await?,
             books: Arc::new(Books::new(options.workload.accounts.clone())),
             banks: Banks::from_now(&access.ca, banks).await?,
             lanes: Lanes::start(&site, threads).await?,
             streams: AtomicU64::new(u64::from(options.part.index()) << 32),
+            cards: None,
             options,
             site,
         };
-        if bench.options.opening == Opening::Fund {
+        if bench.options.workload.mix == Mix::Cards {
+            bench.cards = Some(Cards::open(&bench).await?);
+        } else if bench.options.opening == Opening::Fund {
             bench.fund().await?;
         }
         if bench.options.workload.mix.is_atomic() {
@@ -149,7 +158,11 @@ impl Bench {
         Ok(bench)
     }
 
-    pub async fn prepare(&self, schedule: Schedule) -> anyhow::Result<Stage> {
+    pub async fn prepare(&self, mut schedule: Schedule) -> anyhow::Result<Stage> {
+        if self.cards.is_some() {
+            // Only then do captures come as fast as they will.
+            schedule.warmup = schedule.warmup.max(self.options.capture_within);
+        }
         ensure!(!schedule.rates.is_empty(), "a stage must last at least a second");
         let per_thread = if self.options.http && !self.options.batches {
             HTTP_RATE_PER_THREAD
@@ -184,25 +197,36 @@ impl Bench {
     /// Returns once every request has ended or has been given up.
     pub async fn run(&self, stage: &Stage) -> anyhow::Result<Measured> {
         let Stage { schedule, watch, pools, start, .. } = stage;
-        let (mut pacers, mut running) = (Vec::new(), Vec::new());
-        for (lane, arrivals) in self.lanes.0.iter().zip(self.arrivals(stage)) {
-            let pacer = Arc::new(Pacer {
-                start: *start,
-                books: self.books.clone(),
-                tally: Mutex::new(Tally::new(schedule, watch.clone())),
-                client: lane.client.clone(),
-                http: pools.get(pacers.len()).cloned(),
-                batches: self.options.batches,
-                sampling: self.options.sampling,
-                kept: stage.kept.clone(),
-            });
-            let task = lane.runtime.spawn(pacer.clone().run(arrivals, self.thread_rate(stage)));
+        let new_tally = || Arc::new(Mutex::new(Tally::new(schedule, watch.clone())));
+        let (mut tallies, mut running, rate) =
+            (vec![new_tally()], Vec::new(), self.thread_rate(stage));
+        for (nth, (lane, arrivals)) in self.lanes.0.iter().zip(self.arrivals(stage)).enumerate() {
+            let (start, client, tally) = (*start, lane.client.clone(), new_tally());
+            tallies.push(tally.clone());
+            let task = match self.cards.clone() {
+                Some(cards) => {
+                    let till = cards::Till { cards, number: nth, start, client, tally };
+                    lane.runtime.spawn(Arc::new(till).run(arrivals, schedule.clone(), rate))
+                }
+                None => {
+                    let pacer = Pacer {
+                        start,
+                        books: self.books.clone(),
+                        tally,
+                        client,
+                        http: pools.get(nth).cloned(),
+                        batches: self.options.batches,
+                        sampling: self.options.sampling,
+                        kept: stage.kept.clone(),
+                    };
+                    lane.runtime.spawn(Arc::new(pacer).run(arrivals, rate))
+                }
+            };
             running.push(async { anyhow::Ok(task.await??) });
-            pacers.push(pacer);
         }
         let status = |_| {
             let sum = |count: fn(&Tally) -> u64| -> u64 {
-                pacers.iter().map(|pacer| count(&pacer.tally.lock())).sum()
+                tallies.iter().map(|tally| count(&tally.lock())).sum()
             };
             let (elapsed, seconds) = (stage.zero().elapsed().as_secs(), schedule.rates.len());
             let (committed, errors) = (sum(Tally::committed), sum(Tally::error_count));
@@ -210,13 +234,18 @@ impl Bench {
         };
         let meter = self.site.meter()?;
         let metering = meter.measure(stage.zero(), schedule.rates.len());
-        let all =
-            async { tokio::join!(try_join_all(running), metering, self.close_and_open(stage)) };
+        let beside = async {
+            match &self.cards {
+                Some(cards) => cards.run_back_office(self, stage, &tallies[0]).await,
+                None => self.close_and_open(stage).await,
+            }
+        };
+        let all = async { tokio::join!(try_join_all(running), metering, beside) };
         let (ran, usage, changed) = showing(status, all).await;
         ran?;
         changed?;
         let mut tally = Tally::new(schedule, watch.clone());
-        pacers.iter().for_each(|pacer| tally.merge(&pacer.tally.lock()));
+        tallies.iter().for_each(|part| tally.merge(&part.lock()));
         Ok(Measured { schedule: schedule.clone(), tally, usage })
     }
 
@@ -229,7 +258,10 @@ impl Bench {
     }
 
     pub async fn audit(&self) -> Audit {
-        self.auditor().audit().await
+        match &self.cards {
+            Some(cards) => cards.audit(&self.lanes).await,
+            None => self.auditor().audit().await,
+        }
     }
 
     /// Changes one merchant's status in each second of a stage, and leaves it open.

@@ -1,6 +1,7 @@
 //! The unmeasured calls that come before and after the load.
 
 use anyhow::bail;
+use bytes::Bytes;
 use twinrun_client::proto::client::Sends;
 use twinrun_client::proto::proof::End;
 use twinrun_client::{Client, Entity, Error, Invocation};
@@ -36,19 +37,28 @@ pub async fn close(client: &Client, accounts: &Accounts) -> anyhow::Result<()> {
 
 /// Returns once every shard has the status.
 pub async fn set_status(client: &Client, merchant: &str, closed: bool) -> anyhow::Result<()> {
-    let (entity, mut key) = (Entity::new("merchant_status", merchant)?, Key::BUFFER);
-    let (key, status) =
-        (Key::random().dated().text(&mut key), serde_json::json!({"closed": closed}));
-    let set = Invocation::new(entity, "set_status", key, &status)?;
+    let entity = Entity::new("merchant_status", merchant)?;
+    commit(client, entity, "set_status", serde_json::json!({"closed": closed})).await.map(drop)
+}
+
+/// Gives the result once its sends have committed too, and any shared data has spread.
+pub async fn commit(
+    client: &Client,
+    entity: Entity,
+    handler: &str,
+    input: serde_json::Value,
+) -> anyhow::Result<Bytes> {
+    let key = Key::random().dated().to_string();
+    let invocation = Invocation::new(entity.clone(), handler, &key, &input)?;
     let send = || async {
-        let outcome = client.invoke_raw(set.clone()).await?;
+        let outcome = client.invoke_raw(invocation.clone()).await?;
         match outcome.sends {
-            Sends::Pending => Err(Error::Unavailable("the status has yet to spread".into())),
+            Sends::Pending => Err(Error::Unavailable("its sends have yet to commit".into())),
             _ => Ok(outcome.conclusion.end),
         }
     };
     match insist(send).await? {
-        End::Committed { .. } => Ok(()),
-        end => bail!("setting the status of {merchant} ended as {end:?}"),
+        End::Committed { result, .. } => Ok(result),
+        end => bail!("{handler} on {entity} ended as {end:?}"),
     }
 }

@@ -6,6 +6,7 @@
 
 pub mod audit;
 mod bench;
+pub mod cards;
 pub mod chaos;
 pub mod demo;
 mod ledger;

@@ -69,6 +69,10 @@ impl Reply {
         Self::Committed { payout: (kind == Kind::PayoutNow).then(outcome).flatten() }
     }
 
+    pub fn too_many_open() -> Self {
+        Self::NotRun("too many open".into())
+    }
+
     pub fn credit_outstanding() -> Self {
         Self::InDoubt("the credit was not committed in time".into())
     }

@@ -132,6 +132,7 @@ pub struct Report {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub requirements: Vec<Requirement>,
     pub audited_accounts: usize,
+    pub audited_index_entries: usize,
     pub resolved_by_id: usize,
     pub payouts: PayoutCounts,
     pub audit_finding_count: usize,
@@ -158,6 +159,7 @@ impl Report {
             stages: stages.iter().filter(|_| passed && stages.len() > 1).map(figures).collect(),
             requirements: Vec::new(),
             audited_accounts: audit.accounts,
+            audited_index_entries: audit.index_entries,
             resolved_by_id: audit.resolved,
             payouts: audit.payouts,
             audit_finding_count,
@@ -178,10 +180,15 @@ impl fmt::Display for Report {
             writeln!(f, "{which} held p99 within {} ms:", LATENCY_GOAL.0)?;
         }
         let PayoutCounts { paid, refused, listed, .. } = self.payouts;
+        let rest = match self.mix {
+            Mix::Cards => format!("{} index entries", self.audited_index_entries),
+            _ => {
+                format!("payouts: {paid} paid, {refused} refused, {listed} listed for an operator")
+            }
+        };
         writeln!(
             f,
-            "{figures}audit            ok: {} balances, {} requests resolved by ID; payouts: {paid} \
-             paid, {refused} refused, {listed} listed for an operator",
+            "{figures}audit            ok: {} balances, {} requests resolved by ID; {rest}",
             self.audited_accounts, self.resolved_by_id
         )?;
         self.requirements.iter().try_for_each(|requirement| writeln!(f, "{requirement}"))

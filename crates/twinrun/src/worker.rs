@@ -16,6 +16,9 @@ pub struct Args {
     /// Only one such invocation in K spends that time
     #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     handler_one_in: u64,
+    /// Serve the cards example in place of the ledger, as `twinrun bench --mix cards` needs
+    #[arg(long, conflicts_with_all = ["handler_us", "specimens"])]
+    cards: bool,
     /// Also serve the handlers that test the runtime. Some of them take the worker down.
     #[arg(long, hide = true, requires = "allow_faults")]
     specimens: bool,
@@ -38,6 +41,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let cost = Duration::from_micros(args.handler_us.unwrap_or(0).into());
     let ledger = twinrun_ledger::app_with_cost(cost, args.handler_one_in);
     let app = match (args.specimens, args.next_schema) {
+        _ if args.cards => twinrun_cards::app(),
         (false, _) => ledger,
         (true, false) => evolving::add_to::<1>(twinrun_specimens::add_to(ledger)),
         (true, true) => evolving::add_to::<2>(twinrun_specimens::add_to(ledger)),

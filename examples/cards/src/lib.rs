@@ -1,38 +1,44 @@
-//! An example application: prepaid cards, and the merchants that charge them.
+//! An example application: prepaid cards, their payments, and the merchants that take them.
+//!
+//! Money is counted in minor units. Cards, merchants and fees are in the home currency.
 
 mod card;
 mod merchant;
+mod payment;
+mod rates;
 mod signed;
 
 use std::num::NonZeroU64;
 
-pub use card::{Card, HOLD_TIME, Hold};
-pub use merchant::Merchant;
+pub use card::Card;
+pub use merchant::{FEE_ACCOUNT, Fees, Merchant};
+pub use payment::{CHALLENGE_TIME, HOLD_TIME, Payment, Status};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 pub use signed::Signed;
 use twinrun_sdk::App;
 
-/// The handlers of the entity types `card` and `merchant`. They use the service `acquirer`.
+/// Only `cash_out` uses a service, which is `acquirer`.
 pub fn app() -> App {
     App::new()
+        .public_with_schema("authorize", payment::authorize)
+        .public_with_schema("confirm", payment::confirm)
+        .public_with_schema("capture", payment::capture)
+        .public_with_schema("void", payment::void)
+        .public_with_schema("refund", payment::refund)
+        .internal("expire", payment::expire)
         .public_with_schema("load", card::load)
-        .public_with_schema("set_limit", card::set_limit)
-        .public_with_schema("hold", card::hold)
-        .public_with_schema("capture", card::capture)
-        .public_with_schema("void", card::void)
-        .public_with_schema("close", card::close)
-        .query_with_schema("funds", card::funds)
-        .internal("expire", card::expire)
-        .internal("receive_refund", card::receive_refund)
-        .public_with_schema("refund", merchant::refund)
+        .public_with_schema("set_controls", card::set_controls)
+        .internal("hold", card::hold)
+        .posting("give_back", card::give_back)
+        .public_with_schema("set_rates", rates::set_rates)
+        .public_with_schema("set_status", merchant::set_status)
         .public_with_schema("cash_out", merchant::cash_out)
-        .internal("collect", merchant::collect)
-        .bounce("refund_bounced", merchant::refund_bounced)
         .outcome("cashed_out", merchant::cashed_out)
+        .posting("book", merchant::book)
+        .posting("collect", merchant::collect)
 }
 
-/// In minor units.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct Money {
@@ -44,28 +50,28 @@ struct Money {
 enum Refusal {
     #[error("insufficient_funds")]
     InsufficientFunds,
-    #[error("overflow")]
-    Overflow,
     #[error("daily_limit")]
     DailyLimit,
-    #[error("card_closed")]
-    CardClosed,
-    #[error("too_many_holds")]
-    TooManyHolds,
-    #[error("open_holds")]
-    OpenHolds,
-    #[error("no_such_hold")]
-    NoSuchHold,
-    #[error("more_than_held")]
-    MoreThanHeld,
-}
-
-fn add(balance: &mut u64, amount: NonZeroU64) -> Result<(), Refusal> {
-    *balance = balance.checked_add(amount.get()).ok_or(Refusal::Overflow)?;
-    Ok(())
-}
-
-fn subtract(balance: &mut u64, amount: NonZeroU64) -> Result<(), Refusal> {
-    *balance = balance.checked_sub(amount.get()).ok_or(Refusal::InsufficientFunds)?;
-    Ok(())
+    #[error("card_frozen")]
+    CardFrozen,
+    #[error("merchant_closed")]
+    MerchantClosed,
+    #[error("unknown_currency")]
+    UnknownCurrency,
+    #[error("too_large")]
+    TooLarge,
+    #[error("challenge_failed")]
+    ChallengeFailed,
+    #[error("payment_exists")]
+    PaymentExists,
+    #[error("not_challenged")]
+    NotChallenged,
+    #[error("not_authorized")]
+    NotAuthorized,
+    #[error("not_captured")]
+    NotCaptured,
+    #[error("more_than_authorized")]
+    MoreThanAuthorized,
+    #[error("more_than_captured")]
+    MoreThanCaptured,
 }

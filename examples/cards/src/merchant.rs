@@ -1,30 +1,47 @@
-//! A merchant, which collects captures, gives refunds, and cashes out through its acquirer.
+//! A merchant, which cashes out through its acquirer, and the account that takes the fees.
+//!
+//! Payments only post to these two, so however busy they are, no payment has to borrow them.
 
 use std::num::NonZeroU64;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use twinrun_sdk::http::{HttpRequest, HttpResponse};
-use twinrun_sdk::{Bounced, Context, Effect, Finding, Key, Outcome, Result, State};
+use twinrun_sdk::{Context, Effect, Finding, Outcome, Result, State};
 
-use crate::card::receive_refund;
-use crate::{Money, add, subtract};
+use crate::{Money, Refusal};
+
+pub const FEE_ACCOUNT: &str = "house";
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Merchant {
-    pub balance: u64,
-    pub bounced_refunds: u64,
+    /// Refunds can take it below zero, and later sales then make up for that.
+    pub balance: i128,
 }
 
 impl State for Merchant {
     const TYPE: &'static str = "merchant";
 }
 
-#[derive(Serialize, Deserialize, JsonSchema)]
+/// Kept apart from the balance, so that it can be shared data. It has its merchant's key.
+#[derive(Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct Refund {
-    card: Key,
-    amount: NonZeroU64,
+pub(crate) struct MerchantStatus {
+    pub closed: bool,
+}
+
+impl State for MerchantStatus {
+    const TYPE: &'static str = "merchant_status";
+    const SHARED: bool = true;
+}
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fees {
+    pub balance: u128,
+}
+
+impl State for Fees {
+    const TYPE: &'static str = "fees";
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -52,31 +69,33 @@ impl Effect for CashOut {
     }
 }
 
-pub(crate) async fn collect(cx: Context<Merchant>, money: Money) -> Result<()> {
-    Ok(add(&mut cx.state().await.balance, money.amount)?)
-}
-
-pub(crate) async fn refund(cx: Context<Merchant>, Refund { card, amount }: Refund) -> Result<()> {
-    subtract(&mut cx.state().await.balance, amount)?;
-    cx.send(&card, receive_refund, Money { amount }).bounce(refund_bounced);
+/// A closed merchant gets no new authorizations. It can still capture and refund the earlier ones.
+pub(crate) async fn set_status(cx: Context<MerchantStatus>, status: MerchantStatus) -> Result<()> {
+    *cx.state().await = status;
     Ok(())
 }
 
-pub(crate) async fn refund_bounced(cx: Context<Merchant>, refund: Bounced<Money>) -> Result<()> {
-    let mut merchant = cx.state().await;
-    merchant.bounced_refunds += 1;
-    Ok(add(&mut merchant.balance, refund.input.amount)?)
+pub(crate) async fn book(cx: Context<Merchant>, change: i128) {
+    cx.state().await.balance += change;
+}
+
+pub(crate) async fn collect(cx: Context<Fees>, fee: u64) {
+    cx.state().await.balance += u128::from(fee);
 }
 
 pub(crate) async fn cash_out(cx: Context<Merchant>, Money { amount }: Money) -> Result<()> {
-    subtract(&mut cx.state().await.balance, amount)?;
+    let mut merchant = cx.state().await;
+    merchant.balance -= i128::from(amount.get());
+    if merchant.balance < 0 {
+        return Err(Refusal::InsufficientFunds.into());
+    }
     cx.effect(CashOut { merchant: cx.key().into(), amount }, cashed_out);
     Ok(())
 }
 
 pub(crate) async fn cashed_out(cx: Context<Merchant>, outcome: Outcome<CashOut>) -> Result<()> {
     if outcome.finding == Finding::Refused {
-        add(&mut cx.state().await.balance, outcome.effect.amount)?;
+        cx.state().await.balance += i128::from(outcome.effect.amount.get());
     }
     Ok(())
 }

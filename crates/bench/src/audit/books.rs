@@ -120,7 +120,7 @@ impl Books {
         (0..=self.accounts.fees()).filter(|a| self.touched[*a as usize].load(Relaxed)).collect()
     }
 
-    pub(super) fn balance_before_payouts(&self, account: Account) -> i64 {
+    pub(crate) fn balance_before_payouts(&self, account: Account) -> i64 {
         let opening = self.openings.lock().get(&account).copied().unwrap_or(Accounts::FUNDS);
         opening.wrapping_add(self.moved[account as usize].load(Relaxed))
     }

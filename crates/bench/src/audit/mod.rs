@@ -38,6 +38,7 @@ pub struct Audit {
     /// Invocations that had no final answer when their wait ended.
     pub resolved: usize,
     pub payouts: PayoutCounts,
+    pub index_entries: usize,
     /// Empty if the audit passed.
     pub findings: Vec<String>,
 }

@@ -5,23 +5,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::task::yield_now;
 use twinrun_client::{Client, Question};
-use twinrun_mocks::Alarm;
 
-use super::Http;
+use super::{BURST, Beat, Http, MAX_OPEN};
 use crate::audit::Books;
 use crate::measure::Tally;
 use crate::reply::Reply;
 use crate::traces::Sampling;
 use crate::workload::{Arrivals, Kind, Operation};
-
-/// Past this many open requests, more are counted as errors unsent, so that memory has a bound.
-const MAX_OPEN: u32 = 500_000;
-/// A thread that has fallen behind reads its replies after sending this many.
-const BURST: usize = 256;
-/// The system would overshoot a shorter sleep by too much.
-const SHORTEST_NAP: Duration = Duration::from_micros(200);
 
 /// A batch costs as much as several calls, whatever its size.
 const BATCH_TURN: Duration = Duration::from_millis(1);
@@ -30,7 +21,7 @@ pub struct Pacer {
     /// When the warm-up starts.
     pub start: Instant,
     pub books: Arc<Books>,
-    pub tally: Mutex<Tally>,
+    pub tally: Arc<Mutex<Tally>>,
     pub client: Client,
     /// If set, used in place of `client`.
     pub http: Option<Arc<Http>>,
@@ -43,34 +34,15 @@ pub struct Pacer {
 
 pub type Kept = Arc<Mutex<Vec<Operation>>>;
 
-fn too_many_open() -> Reply {
-    Reply::NotRun("too many open".into())
-}
-
 impl Pacer {
     /// Returns once every request has ended. `rate` is this thread's highest.
     pub async fn run(self: Arc<Self>, arrivals: Arrivals, rate: f64) -> std::io::Result<()> {
-        // A write to a socket costs as much as several requests, so a busy thread lets some gather.
-        // Their wait counts as latency. A turn is 0.5 ms at 60,000 a second, and 1 ms at 250,000.
-        let turn = Duration::from_micros(2 * rate.sqrt() as u64);
-        let turn = if self.batches { turn.max(BATCH_TURN) } else { turn };
-        let (mut alarm, mut arrivals) = (Alarm::new()?, arrivals.peekable());
+        let least_turn = if self.batches { BATCH_TURN } else { Duration::ZERO };
+        let (mut beat, mut arrivals) =
+            (Beat::new(self.start, rate, least_turn)?, arrivals.peekable());
         let room = Arc::new(Semaphore::new(MAX_OPEN as usize));
-        let mut woke = Instant::now();
         while let Some((next, _)) = arrivals.peek() {
-            let due = self.start + *next;
-            if due <= woke {
-                yield_now().await;
-            } else if turn >= SHORTEST_NAP && due < woke + turn {
-                // A thread that naps is not waiting on its sockets, so no reply has to wake it.
-                yield_now().await;
-                std::thread::sleep(turn.saturating_sub(woke.elapsed()));
-                yield_now().await;
-            } else {
-                alarm.sleep_until(due.max(woke + turn)).await;
-            }
-            woke = Instant::now();
-            let now = woke - self.start;
+            let now = beat.wait_for(*next).await;
             let mut batch = Vec::new();
             for (due, operation) in
                 std::iter::from_fn(|| arrivals.next_if(|(due, _)| *due <= now)).take(BURST)
@@ -99,7 +71,7 @@ impl Pacer {
     ) -> Result<(), Reply> {
         let open = || {
             let slot = room.clone().try_acquire_owned();
-            Ok((self.clone(), slot.map_err(|_| too_many_open())?))
+            Ok((self.clone(), slot.map_err(|_| Reply::too_many_open())?))
         };
         if self.http.is_some() {
             let (pacer, slot) = open()?;
@@ -133,7 +105,9 @@ impl Pacer {
 
     fn send_batch(self: &Arc<Self>, batch: Vec<(Duration, Operation)>, room: &Arc<Semaphore>) {
         let Ok(slots) = room.clone().try_acquire_many_owned(batch.len() as u32) else {
-            return batch.iter().for_each(|(due, it)| self.finish(it, *due, &too_many_open()));
+            return batch
+                .iter()
+                .for_each(|(due, it)| self.finish(it, *due, &Reply::too_many_open()));
         };
         let pacer = self.clone();
         tokio::spawn(async move {

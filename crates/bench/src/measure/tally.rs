@@ -71,7 +71,7 @@ impl Tally {
         };
         note(self.by_kind.entry(operation.kind).or_default());
         self.longest_wait = self.longest_wait.max((waited, operation.account));
-        if operation.kind == Kind::Read {
+        if matches!(operation.kind, Kind::Read | Kind::Lookup) {
             return;
         }
         let second = (due.as_secs() as usize).min(self.seconds.len() - 1);

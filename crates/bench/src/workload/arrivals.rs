@@ -33,6 +33,11 @@ impl Schedule {
         self.rates.iter().copied().max().unwrap_or(0)
     }
 
+    /// With the warm-up.
+    pub fn length(&self) -> Duration {
+        self.warmup() + Duration::from_secs(self.rates.len() as u64)
+    }
+
     pub fn warmup(&self) -> Duration {
         Duration::from_secs(self.warmup.into())
     }
@@ -53,7 +58,7 @@ impl Arrivals {
         let mut rng = ChaCha8Rng::seed_from_u64(workload.seed);
         // Stream 0 picks the hot accounts.
         rng.set_stream(stream + 1);
-        let scale = share * (1.0 + workload.reads_per_invocation());
+        let scale = share * workload.arrivals_per_invocation();
         let warmup = schedule.rates.iter().take(1).cycle().take(schedule.warmup as usize);
         let rates = warmup.chain(&schedule.rates).map(|rate| f64::from(*rate) * scale).collect();
         Self { dealer: Dealer::new(workload), rng, rates, now: 0.0 }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::accounts::Popularity;
 use super::{Account, Accounts, Kind, Operation};
+use crate::cards::{CAPTURED_SHARE, REFUNDED_SHARE};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -26,6 +27,8 @@ pub enum Mix {
     AtomicCalledFee,
     /// As `atomic`, but the merchant's status is shared data, and both legs are postings
     AtomicShared,
+    /// The cards example: authorizations, captures and refunds of payments that are entities, and lookups of them
+    Cards,
 }
 
 impl Mix {
@@ -72,14 +75,22 @@ impl Workload {
         (self.mix == Mix::AtomicShared).then(|| Dealer::new(self).payees.of_rank(RANK))
     }
 
+    pub(super) fn arrivals_per_invocation(&self) -> f64 {
+        match self.mix {
+            // Only the authorizations arrive by themselves.
+            Mix::Cards => 1.0 / (1.0 + CAPTURED_SHARE + REFUNDED_SHARE),
+            _ => 1.0 + self.reads_per_invocation(),
+        }
+    }
+
     /// Reads come on top of the rate that is asked for.
-    pub(super) fn reads_per_invocation(&self) -> f64 {
+    fn reads_per_invocation(&self) -> f64 {
         if self.mix == Mix::Halvard { 0.2 } else { 0.0 }
     }
 }
 
 /// Draws a workload's operations. All streams of one seed agree on which accounts are hot.
-pub(super) struct Dealer {
+pub(crate) struct Dealer {
     mix: Mix,
     payers: Popularity,
     payees: Popularity,
@@ -99,7 +110,7 @@ impl Dealer {
         let uniform = keys == Keys::Uniform && mix != Mix::Halvard;
         let payees = Popularity::new(accounts, if uniform { 0.0 } else { 0.99 }, rng);
         let payers = match mix {
-            _ if mix == Mix::Halvard || mix.is_atomic() => {
+            _ if matches!(mix, Mix::Halvard | Mix::Cards) || mix.is_atomic() => {
                 Popularity::new(accounts, if uniform { 0.0 } else { 0.8 }, rng)
             }
             _ => payees.clone(),
@@ -134,6 +145,7 @@ impl Dealer {
             Mix::Atomic | Mix::AtomicHotPayer | Mix::AtomicCalledFee | Mix::AtomicShared => {
                 return self.payment(amount + 1, rng);
             }
+            Mix::Cards => (Kind::Authorize, self.payers.draw(rng), Some(self.payees.draw(rng))),
             Mix::Deposit => (Kind::Deposit, self.payees.draw(rng), None),
             Mix::Hot if rng.random() => (Kind::Deposit, self.house, None),
             Mix::Hot => (Kind::Withdraw, self.house, None),

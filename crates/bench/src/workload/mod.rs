@@ -9,5 +9,6 @@ mod operation;
 pub use self::key::Key;
 pub use accounts::{Account, Accounts};
 pub use arrivals::{Arrivals, Schedule};
+pub(crate) use mix::Dealer;
 pub use mix::{Keys, Mix, Workload};
 pub use operation::{Kind, Operation};

@@ -20,10 +20,13 @@ pub enum Kind {
     Close,
     Read,
     Checkout,
+    Capture,
+    Refund,
+    Lookup,
 }
 
 impl Kind {
-    /// The handler's name, or `read`.
+    /// The handler's name, or `read` or `lookup`.
     pub fn name(self) -> &'static str {
         match self {
             Self::Transfer => "transfer",
@@ -37,6 +40,9 @@ impl Kind {
             Self::Checkout => "checkout",
             Self::Close => "close",
             Self::Read => "read",
+            Self::Capture => "capture",
+            Self::Refund => "refund",
+            Self::Lookup => "lookup",
         }
     }
 }
@@ -90,8 +96,8 @@ impl Operation {
             Kind::Payout | Kind::PayoutNow => [r#","destination":""#, self.destination(), r#""}"#],
             Kind::Pay => return self.legs(accounts),
             Kind::Purchase | Kind::Checkout => return self.purchase(accounts),
-            Kind::Close => return Bytes::from_static(b"{}"),
-            Kind::Read => return Bytes::new(),
+            Kind::Close | Kind::Capture | Kind::Refund => return Bytes::from_static(b"{}"),
+            Kind::Read | Kind::Lookup => return Bytes::new(),
         };
         let mut digits = itoa::Buffer::new();
         [r#"{"amount":"#, digits.format(self.amount), before, text, after].concat().into()

@@ -146,6 +146,9 @@ pub struct OwnCluster {
     /// Give the keepers an archive, in a folder beside their data
     #[arg(long)]
     archive: bool,
+    /// As for `twinrun keeper`
+    #[arg(long, value_name = "MB")]
+    memory_mb: Option<u64>,
     /// No thread is ever pinned, so this changes nothing
     #[arg(long = "no-pinning", hide = true)]
     _no_pinning: bool,
@@ -230,6 +233,7 @@ impl Run {
             threads,
             part: self.part.unwrap_or(Part::WHOLE),
             warm_up: self.warm_up,
+            capture_within: twinrun_bench::cards::CAPTURE_WITHIN,
         })
     }
 }
@@ -253,6 +257,7 @@ impl OwnCluster {
             port,
             takes_cores: true,
             archives: self.archive,
+            keeper_args: self.memory_mb.iter().map(|mb| format!("--memory-mb={mb}")).collect(),
             worker_args: crate::worker::cost_flag(self.handler_us)
                 .into_iter()
                 .chain(self.handler_one_in.map(|count| format!("--handler-one-in={count}")))

@@ -12,7 +12,7 @@ use twinrun_bench::report::{Figures, Report};
 use twinrun_bench::scenario::{LOAD_FACTOR, Load, Scenario};
 use twinrun_bench::traces::SpanCounter;
 use twinrun_bench::workload::{Mix, Schedule, Workload};
-use twinrun_bench::{Bench, Measured, Options, Site, parts, plot, sweep, timings};
+use twinrun_bench::{Bench, Measured, Options, Site, cards, parts, plot, sweep, timings};
 
 pub use self::args::Args;
 use self::args::{Fund, Merge, Run, Step, Timings};
@@ -61,12 +61,19 @@ async fn load(args: Run, spans: Option<&SpanCounter>) -> anyhow::Result<()> {
         "--sweep, --scenario and --part take only one --rate"
     );
     ensure!(args.scenario.is_none() || args.mix == Mix::Halvard, "scenarios use --mix halvard");
+    let is_cards = args.mix == Mix::Cards;
+    if is_cards {
+        cards::check(&options)?;
+    }
     let site = match &args.cluster {
         Some(file) => Site::attach(file)?.with_banks(args.banks.clone()),
         None => {
             let configure = |cluster: &mut _| {
                 args.scenario.inspect(|it| it.configure(cluster));
                 spans.inspect(|it| it.configure(cluster));
+                if is_cards {
+                    cards::serve(cluster);
+                }
             };
             args.own.start(configure).await?
         }

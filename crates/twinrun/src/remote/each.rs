@@ -28,10 +28,15 @@ pub struct Args {
     /// Such as account
     #[arg(value_name = "TYPE")]
     kind: String,
-    handler: String,
+    #[arg(required_unless_present = "rewrite")]
+    handler: Option<String>,
     /// The handler's input as JSON, which every entity gets
     #[arg(default_value = "null", allow_negative_numbers = true)]
     body: String,
+    /// In place of a handler, store each state again as the active build writes it. That finishes a
+    /// migration, and fills a new index
+    #[arg(long, conflicts_with = "handler")]
+    rewrite: bool,
     /// The run's idempotency key. Without it, a new dated one is made and printed on standard error
     #[arg(long, short, visible_alias = "run")]
     key: Option<String>,
@@ -84,8 +89,10 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
 impl Run {
     /// Says whether it has come to the last entity.
     async fn all(&self) -> Result<bool, Error> {
-        let invocation = |entity: Result<Entity, Error>| {
-            Invocation::from_json(entity?, &self.args.handler, &self.key, self.args.body.as_bytes())
+        let Args { handler, body, .. } = &self.args;
+        let invocation = |entity: Result<Entity, Error>| match handler {
+            Some(handler) => Invocation::from_json(entity?, handler, &self.key, body.as_bytes()),
+            None => Invocation::of_rewrite(entity?, &self.key),
         };
         let mut invocations = pin!(self.entities().map(invocation));
         // The first goes alone. If it is refused, the mistake is most likely in the command.

@@ -8,7 +8,7 @@ use twinrun_mocks::bank::Action;
 
 use crate::{RATE, funded};
 
-async fn assert_finds(bench: &Bench, expected: &[&str]) {
+pub async fn assert_finds(bench: &Bench, expected: &[&str]) {
     let findings = bench.audit().await.findings;
     assert_eq!(findings.len(), expected.len(), "{findings:#?}");
     for text in expected {
@@ -16,7 +16,7 @@ async fn assert_finds(bench: &Bench, expected: &[&str]) {
     }
 }
 
-async fn commit(bench: &Bench, invocation: Invocation) {
+pub async fn commit(bench: &Bench, invocation: Invocation) {
     let ended = bench.client.invoke::<Value>(invocation).await.unwrap();
     assert!(matches!(ended, Ended::Committed(_)), "{ended:?}");
 }

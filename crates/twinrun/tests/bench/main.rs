@@ -1,6 +1,7 @@
 //! The benchmark on real clusters, and what it shows about them.
 
 mod audit;
+mod cards;
 mod commands;
 mod crashes;
 mod upgrade;

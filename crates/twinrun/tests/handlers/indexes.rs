@@ -4,7 +4,7 @@ use futures_util::future::join_all;
 use twinrun_client::{IndexLookup, Invocation, Query, new_key};
 use twinrun_proto::Entity;
 
-use crate::builds::{NewWorkers, WORKERS, await_new_build, eventually, operate};
+use crate::builds::{NewWorkers, WORKERS, await_new_build, eventually, operate, output_of};
 use crate::lab::{Lab, committed};
 
 const PAYMENTS: usize = 50;
@@ -44,10 +44,7 @@ async fn an_index_is_incomplete_until_it_is_filled_and_once_a_build_without_it_h
     pay(&lab, PAYMENTS).await;
     assert_eq!(with_balance(100).await, Ok((1, false)));
 
-    for till in lab.client.list("till", "", None, 1000).await.unwrap().entities {
-        let rewrite = Invocation::of_rewrite(till, &new_key()).unwrap();
-        committed::<()>(lab.client.invoke(rewrite).await.unwrap());
-    }
+    output_of(&lab, "each till --rewrite --wait 60").await;
     for balance in [-111, 100, 10, 1] {
         assert_eq!(with_balance(balance).await, Ok((PAYMENTS + 1, true)));
     }
