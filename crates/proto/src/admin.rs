@@ -129,6 +129,8 @@ pub struct RecoveryOrder {
     pub source: LogId,
     /// The keepers that must vote, however long they are silent.
     pub voters: Vec<NodeId>,
+    /// Most of that log's electors have lost their disks, and may have gone on under another leader.
+    pub lacks_majority: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -169,6 +169,8 @@ impl Version {
     pub const COUNTED_TORN_SENDS: Self = Self::RELEASE_0_6;
     /// A recovered parent lists one line for all sends of the entities that its child has kept, and no count.
     pub const ONE_LINE_FOR_TORN_SENDS: Self = Self::RELEASE_0_7;
+    /// A forced election's entry takes back the unproven answers that deny a key's commit.
+    pub const REVOKED_DENIALS: Self = Self::RELEASE_0_7;
     /// A recovered shard reports a send as lost if only a child of its sender's shard remembers it.
     pub const REPORTED_TORN_SENDS: Self = Self::RELEASE_0_7;
     /// A recovered shard's feed waits for the search, and gives no commit that a child has undone.

@@ -208,7 +208,8 @@ mod tests {
             EncodedRequest::of_call(entity.clone(), "k", twinrun_proto::deletion::HANDLER, b"null");
         let pause = Change::SetService("bank".into(), Default::default());
         let (shard, source, voters) = (ShardId(0), Default::default(), Vec::new());
-        let recovery = twinrun_proto::admin::RecoveryOrder { shard, source, voters };
+        let recovery =
+            twinrun_proto::admin::RecoveryOrder { shard, source, voters, lacks_majority: true };
         for (ask, expected) in [
             (Ask::Subscribe, "fridawk"),
             (Ask::Read { entity, nonce: Seal::default() }, "fridak"),

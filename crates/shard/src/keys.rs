@@ -18,7 +18,7 @@ use crate::rows::{
     Bar, DelegationKey, KeyRow, KeyWindow, LostKeysKey, Uncancelled, UncancelledKey,
 };
 use crate::tables::Tables;
-use crate::{deletion, lost_keys, sends};
+use crate::{Denial, deletion, lost_keys, sends};
 
 const DAMAGED_REACH: &str = "a damaged list of handlers";
 
@@ -212,6 +212,7 @@ pub fn end_for_all(cx: &mut Context, entity: &Entity, key: KeyId) -> Result<(), 
     if cx.tables.conclusion(entity, key)?.is_none() && !cx.tables.has_expired(key)? {
         let conclusion = Conclusion::cancelled(cx.tables.clear_strikes(key.id)?);
         cx.tables.insert_conclusion(cx.entry.version, (entity, key), None, &conclusion)?;
+        cx.output.denied.push(Denial { entity: entity.clone(), key });
         if cx.tables.is_in_doubt(key)? {
             lost_keys::note_as_lost(cx, entity, key.id)?;
         }
@@ -234,6 +235,7 @@ fn bar(cx: &mut Context, (entity, key): (&Entity, KeyId), reach: &Reach) -> Resu
     };
     handlers.retain(|it| !reach.handlers.contains(it) && *it != reach.token);
     handlers.extend(reach.handlers.iter().chain([&reach.token]));
+    cx.output.denied.push(Denial { entity: entity.clone(), key });
     // The request that was exempt may be of one of these.
     cx.tables.put_bar(entity, key, &Bar { handlers, ..Bar::default() })
 }
@@ -310,7 +312,7 @@ fn suspended_handler(
 }
 
 /// The handler of an invocation that has logged a step, and has yet to end.
-fn handler_underway(
+pub(crate) fn handler_underway(
     cx: &mut Context,
     entity: &Entity,
     id: InvocationId,

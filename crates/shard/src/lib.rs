@@ -64,6 +64,7 @@ pub use head::Head;
 use in_place::{Decoded, EntryRef, ItemRef};
 pub use keys::{floor_after_restore, paddings_of};
 pub use lookahead::Lookahead;
+pub use lost_keys::Denial;
 pub use names::NamesCheck;
 use output::Output;
 pub use output::{Answer, AnyStatement, AttemptResult, Lost, Note};
@@ -94,6 +95,7 @@ pub struct Applied {
     pub seals: Vec<Seal>,
     pub statements: Vec<AnyStatement>,
     pub notes: Vec<Note>,
+    pub denied: Vec<Denial>,
     /// How many items failed their checks. No healthy leader logs one that does.
     pub voided: u64,
     tally: Tally,
@@ -286,7 +288,7 @@ impl ShardState {
         forced_elections::note_entry(&mut cx, last_term)?;
         let voided = apply::apply(&mut cx, &mut self.cached, arena, items)?;
 
-        let tally = cx.output.tally;
+        let (tally, denied) = (cx.output.tally, std::mem::take(&mut cx.output.denied));
         let (sum, (seals, statements, notes)) = (cx.tables.sum, cx.output.into_parts());
         let (chain, is_released) = (before.then(seal).then(Seal::of(&(&seals, voided))), false);
         Ok(Applied {
@@ -299,6 +301,7 @@ impl ShardState {
             seals,
             statements,
             notes,
+            denied,
             voided,
             tally,
         })
@@ -331,6 +334,7 @@ impl ShardState {
             seals,
             statements,
             notes,
+            denied: Vec::new(),
             voided,
             tally,
         })

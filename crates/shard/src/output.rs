@@ -15,8 +15,8 @@ use twinrun_proto::time::Date;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, InvocationId, Name, NodeId, Seal, ShardId, Timestamp};
 
-use crate::Tally;
 use crate::rows::{Attempt, Charter, OutstandingKey};
+use crate::{Denial, Tally};
 
 /// Gathers what one entry gives rise to. A follower keeps only the seals.
 pub(crate) struct Output {
@@ -25,6 +25,7 @@ pub(crate) struct Output {
     statements: Vec<AnyStatement>,
     notes: Vec<Note>,
     pub tally: Tally,
+    pub denied: Vec<Denial>,
 }
 
 impl Output {
@@ -38,6 +39,7 @@ impl Output {
             statements,
             notes,
             tally: Tally::default(),
+            denied: Vec::new(),
         }
     }
 

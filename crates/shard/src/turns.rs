@@ -429,10 +429,16 @@ impl<'e> Turns<'_, 'e> {
         let sends = if is_pending { Sends::Pending } else { Sends::Committed };
         let id = admitted.subject.id.id;
         if !admitted.subject.is_query() {
-            let of = (&admitted.entity(), admitted.subject.id.key_id());
+            let (entity, key) = (admitted.entity(), admitted.subject.id.key_id());
             let suspended = admitted.suspended().map(|it| HandlerId::of(&it.request.handler));
             let handler = suspended.or(admitted.handler);
-            self.cx.tables.insert_conclusion(self.cx.entry.version, of, handler, &conclusion)?;
+            self.cx.tables.insert_conclusion(
+                self.cx.entry.version,
+                (&entity, key),
+                handler,
+                &conclusion,
+            )?;
+            self.cx.output.denied.push(crate::Denial { entity, key });
         }
         self.cx.output.declare(AnyStatement::Concluded(Concluded { id, conclusion, sends }));
         Ok(())

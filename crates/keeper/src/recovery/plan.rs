@@ -153,7 +153,13 @@ fn plan_shard(roll: &RollCall, view: &View, shard: ShardId) -> Result<ShardPlan,
         return Err(Refusal::TooFewKeepers(shard));
     }
     let end = if begins_empty { LogId::default() } else { replica.lineage.last() };
-    Ok(ShardPlan { source, order: RecoveryOrder { shard, source: end, voters }, begins_empty })
+    let has_its_disk = |(keeper, it): &(NodeId, &ReplicaReport)| {
+        replica.membership.seat_of(*keeper).is_some_and(|seat| seat.disk == it.disk)
+    };
+    let disks = roll.replicas(shard).filter(has_its_disk).count();
+    let lacks_majority = disks < replica.membership.quorum().majority();
+    let order = RecoveryOrder { shard, source: end, voters, lacks_majority };
+    Ok(ShardPlan { source, order, begins_empty })
 }
 
 /// The log that an election would prefer, and of equal ones, one that has its store.

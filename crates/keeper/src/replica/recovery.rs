@@ -2,9 +2,11 @@
 
 use twinrun_proto::admin::RecoveryOrder;
 use twinrun_proto::commits::FeedPosition;
-use twinrun_proto::{Moment, TokenId};
+use twinrun_proto::version::Version;
+use twinrun_proto::{Moment, Sealed, TokenId};
 use twinrun_replication::VotingStatus;
 use twinrun_replication::membership::DiskId;
+use twinrun_shard::entry::{Entry, Item, KeyStep};
 use twinrun_shard::history::proven_feed_end;
 use twinrun_shard::split::KeptKey;
 
@@ -50,8 +52,22 @@ impl Replica {
         tracing::warn!(%shard, "an operator forces recovery");
         self.recovered_by = token;
         self.proven_before_recovery = self.proven_without_recovery();
-        self.replicator.force_election(now, order);
+        let payload = order.lacks_majority.then(|| self.revocation_of_denials()).flatten();
+        self.replicator.force_election(now, order, payload);
         Ok(())
+    }
+
+    /// The unproven end of the log may be a cut-off leader's, whose successor has committed a key that it
+    /// denies. The entry that proves that end takes those answers back, so no crash can come in between.
+    fn revocation_of_denials(&self) -> Option<Vec<u8>> {
+        let denied = Vec::from_iter(self.state.pending.iter().flat_map(|it| it.denied.clone()));
+        (!denied.is_empty()).then(|| {
+            let (items, mut payload) =
+                (vec![Item::Keys(KeyStep::Revoke(Sealed::new(denied)))], Vec::new());
+            Entry { version: Version::REVOKED_DENIALS, items, ..Entry::default() }
+                .encode_into(&mut payload);
+            payload
+        })
     }
 
     /// `None` if an earlier forced election, whose losses have no marks yet, may have proven some of it.

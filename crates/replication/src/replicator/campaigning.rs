@@ -35,7 +35,10 @@ impl Replicator {
     }
 
     /// An operator's override: this replica stands for election, and needs only the order's voters.
-    pub fn force_election(&mut self, now: Moment, order: RecoveryOrder) {
+    ///
+    /// `payload` is that of the term's first entry, if it is not to be [blank](crate::entry::write_forced_payload).
+    pub fn force_election(&mut self, now: Moment, order: RecoveryOrder, payload: Option<Vec<u8>>) {
+        self.consensus.forced_payload = payload;
         // An order that is repeated must not keep putting off this replica's turn.
         if self.elections.order.replace((order, now + ORDER_LASTS)).is_none() {
             self.elections.timer.restart(now);

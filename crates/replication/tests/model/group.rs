@@ -436,7 +436,7 @@ impl Group {
     /// Gives the candidate an operator's order that needs only this voter. Returns whether it won by that.
     pub fn recover(&mut self, candidate: usize, voter: usize, source: LogId) -> bool {
         let voters = vec![self.processes[voter].node()];
-        let order = RecoveryOrder { shard: ShardId(0), source, voters };
+        let order = RecoveryOrder { shard: ShardId(0), source, voters, lacks_majority: true };
         self.processes[candidate].consensus.campaign(Some(&order));
         let pre_votes = self.processes[candidate].take_messages();
         let requests = self.exchange(candidate, voter, &pre_votes);

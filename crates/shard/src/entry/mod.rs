@@ -244,6 +244,8 @@ pub enum KeyStep {
     Exempt(Box<Request>),
     /// The disks may be old ones, so the keys are treated as a forced recovery treats them.
     NoteLoss,
+    /// These keys were denied in entries that only a forced election has proven.
+    Revoke(twinrun_proto::Sealed<Vec<crate::Denial>>),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -75,7 +75,7 @@ impl Tables {
         }
     }
 
-    /// The key must not have ended or expired.
+    /// Replaces any row that the key has in its own table.
     pub(crate) fn put_bar(
         &mut self,
         entity: &Entity,

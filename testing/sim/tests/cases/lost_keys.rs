@@ -2,7 +2,7 @@
 
 use twinrun_check::{Answer as Noted, Operation};
 use twinrun_client::calls::Patience;
-use twinrun_client::{Answer, Error, Question};
+use twinrun_client::{Answer, Error, Invocation, Question};
 use twinrun_proto::ShardId;
 use twinrun_proto::client::OUTCOME_LOST;
 use twinrun_proto::view::{Change, ServicePolicy};
@@ -83,29 +83,75 @@ fn an_undated_key_that_has_paid_in_lost_commits_neither_pays_again_nor_is_denied
     assert_eq!(cluster.payouts().len(), 4);
 }
 
-/// Nothing tells the entries that a cut-off leader logged alone from those that were confirmed.
-#[test]
-#[should_panic(expected = "a paid key is said to be cancelled")]
-fn known_issue_a_recovery_from_a_cut_off_leader_does_not_call_a_paid_key_cancelled() {
-    let mut cluster = funded(|plan| plan.keepers = 3);
-    assert!(matches!(recall(&mut cluster, "rent"), Ok(Answer::Unused)));
-    let (old, mut others) = (leader(&cluster), cluster.keepers());
+/// The leader is cut off, and alone logs what `denial` does to the key. The next one pays it, and is lost.
+fn recover_from_a_cut_off_leader(
+    cluster: &mut Cluster,
+    key: &str,
+    denial: impl FnOnce(&mut Cluster),
+) {
+    assert!(matches!(recall(cluster, key), Ok(Answer::Unused)));
+    let (old, mut others) = (leader(cluster), cluster.keepers());
     others.retain(|it| *it != old);
     cluster.block(&[old], &others);
-    let cancel =
-        Question::Cancel { entity: Cluster::account("ann"), key: "rent".into(), reach: None };
-    assert!(cluster.ask(Patience::insisting(SECOND / 50), [cancel])[0].is_err());
+    denial(cluster);
     cluster.cut_power(old);
     cluster.heal();
-    assert!(matches!(pay(&mut cluster, "rent"), Noted::Committed { .. }));
+    assert!(matches!(pay(cluster, key), Noted::Committed { .. }));
 
     others.iter().for_each(|keeper| cluster.swap_disk(*keeper, Image::default()));
     cluster.keepers().into_iter().for_each(|keeper| cluster.restart(keeper));
     cluster.run_for(2 * SECOND);
     cluster.recover_all().unwrap();
     cluster.hold_and_search().unwrap();
-    let is_denied = matches!(recall(&mut cluster, "rent"), Ok(Answer::Concluded(_)));
-    assert!(!is_denied, "a paid key is said to be cancelled");
+}
+
+fn ask_in_vain(cluster: &mut Cluster, question: Question) {
+    assert!(cluster.ask(Patience::insisting(SECOND / 50), [question])[0].is_err());
+}
+
+/// Nothing tells the entries that a cut-off leader logged alone from those that were confirmed.
+#[test]
+fn a_recovery_from_a_cut_off_leader_does_not_deny_a_paid_key() {
+    let entity = || Cluster::account("ann");
+    let cancellation =
+        |key: &str| Question::Cancel { entity: entity(), key: key.into(), reach: None };
+    let declined = |key: &str| {
+        let input = serde_json::json!({ "destination": "iban", "amount": u32::MAX });
+        Invocation::new(entity(), "payout", key, &input).unwrap().into()
+    };
+    for denial in [&cancellation as &dyn Fn(&str) -> Question, &declined] {
+        for is_dated in [false, true] {
+            let mut cluster = funded(|plan| plan.keepers = 3);
+            let proven = cluster.ask(Patience::insisting(10 * SECOND), [denial("earlier")]);
+            assert!(matches!(proven[0], Ok(Answer::Concluded(_))));
+            pay(&mut cluster, "between");
+            let key = if is_dated { cluster.dated_key(0) } else { "rent".into() };
+            recover_from_a_cut_off_leader(&mut cluster, &key, |it| ask_in_vain(it, denial(&key)));
+            for _ in ["in doubt", "accepted again"] {
+                let recalled = recall(&mut cluster, &key);
+                assert!(matches!(recalled, Err(Error::KeyExpired)), "{recalled:?}");
+                assert!(matches!(cancel(&mut cluster, &key), Err(Error::KeyExpired)));
+                assert_eq!(pay(&mut cluster, &key), Noted::Expired);
+                assert!(matches!(recall(&mut cluster, "earlier"), Ok(Answer::Concluded(_))));
+                cluster.accept_undated_keys();
+            }
+        }
+    }
+}
+
+/// Two disks of three have all that was confirmed, and show that nobody has led since.
+#[test]
+fn a_recovery_from_most_disks_takes_no_answer_back() {
+    let mut cluster = funded(|plan| plan.keepers = 3);
+    assert!(matches!(cancel(&mut cluster, "rent"), Ok(Answer::Concluded(_))));
+    let keepers = cluster.keepers();
+    keepers.iter().for_each(|keeper| cluster.cut_power(*keeper));
+    cluster.swap_disk(keepers[0], Image::default());
+    keepers.iter().for_each(|keeper| cluster.restart(*keeper));
+    cluster.run_for(2 * SECOND);
+    cluster.recover_all().unwrap();
+    cluster.hold_and_search().unwrap();
+    assert!(matches!(recall(&mut cluster, "rent"), Ok(Answer::Concluded(_))));
 }
 
 #[test]
