@@ -143,7 +143,7 @@ impl PeerMessage {
             Peer::Pong | Peer::ArchiveCut(_) => None,
             Peer::Probe(shard, _) | Peer::ProbeAnswer(shard, _) => Some(*shard),
             Peer::Effects(shard, _) | Peer::PassedEffects(shard, _) => Some(*shard),
-            Peer::AskClock(shard) | Peer::Clock(shard, _) => Some(*shard),
+            Peer::AskClock(shard, _) | Peer::Clock { shard, .. } => Some(*shard),
             Peer::Split(shard, _) => Some(*shard),
             Peer::AskDischarge(shard) | Peer::Discharge(shard, _) => Some(*shard),
             Peer::Lineages(_) | Peer::AvoidSender(_) | Peer::Withheld(_) | Peer::Dialled { .. } => {

@@ -95,8 +95,13 @@ pub enum Peer {
     Probe(ShardId, u64),
     ProbeAnswer(ShardId, u64),
     /// Answered with `Clock`, for this shard's lane.
-    AskClock(ShardId),
-    Clock(ShardId, ClockReading),
+    AskClock(ShardId, twinrun_proto::Moment),
+    /// `asked` is the moment that the question had.
+    Clock {
+        shard: ShardId,
+        reading: ClockReading,
+        asked: twinrun_proto::Moment,
+    },
 }
 
 /// What a replica tells the leader of a shard that splits. The leader logs the seal with it.
