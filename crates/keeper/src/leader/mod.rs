@@ -117,6 +117,8 @@ pub struct Leader {
     has_logged_start: bool,
     /// Calls are admitted by the rows, so none is until the entry that has this doubt is applied.
     has_unapplied_doubt: bool,
+    /// The rows lack some of what it has logged, as when an entry waits for a state on the disk.
+    pub has_unapplied_entries: bool,
 }
 
 impl Leader {
@@ -178,7 +180,7 @@ impl Leader {
         // An unproven view may be a rehearsal's, with splits and policies that nobody ordered here.
         if env.view_trust.is_trusted() {
             if !self.takeover.is_awaited {
-                self.splitter.poll(cx, &mut self.sends.outbox)?;
+                self.splitter.poll(cx, &mut self.sends.outbox, self.has_unapplied_entries)?;
             }
             self.effects.follow_rows(env, cx.tables)?;
             self.effects.poll(env, scheduler, cx.proposal, cx.out);

@@ -82,6 +82,7 @@ impl Leader {
             must_restate_view: false,
             has_logged_start: false,
             has_unapplied_doubt: false,
+            has_unapplied_entries: false,
             core: Core { queues, budget, proposal },
         };
         // Half of the numbers leave room to count on.

@@ -39,6 +39,7 @@ impl Replica {
         scheduler: &mut Scheduler,
     ) -> Result<(), Damaged> {
         let Some(leader) = &mut self.leader else { return Ok(()) };
+        leader.has_unapplied_entries = self.state.applied() < self.replicator.log().last().index;
         leader.poll(env, scheduler, &mut self.state.tables, out)?;
         if leader.is_busy() {
             self.replicator.note_busy(env.now.moment);

@@ -62,6 +62,30 @@ fn a_recovery_that_loses_any_part_of_a_split_keeps_the_accounts_from_before_it()
     assert!(salvages >= 10, "only {salvages} runs had a salvage");
 }
 
+/// An entry that lists cold states waits for them, so the leader's rows lack the steps that follow it.
+#[test]
+fn a_salvage_takes_no_step_twice_while_its_entries_wait_for_the_disk() {
+    for seed in 0..8 {
+        let mut cluster = funded(|plan| {
+            (plan.seed, plan.sync) = (seed, SECOND / 100);
+            plan.features.insert(Feature::ColdStates);
+        });
+        crate::known_issues::fund(&mut cluster, 20);
+        let mut holders = cluster.keepers();
+        holders.sort_by_key(|it| *it == crate::leader(&cluster));
+        cluster.run_for(SECOND);
+        cluster.withhold_log(ShardId(0), holders[0]);
+        cluster.split(ShardId(0), 1);
+        assert!(cluster.run_until(10 * SECOND, |it| it.shard_count() == 2));
+        cluster.cut_power(holders[0]);
+        cluster.tamper(|_, _, _| {});
+        lose_all_disks_but_the_first(&mut cluster, &holders);
+        assert_recovers_whole(&mut cluster);
+        assert!(count(&cluster, "a split has lost commits, and is salvaged") > 0);
+        assert_eq!(count(&cluster, "a log item is void"), 0, "seed {seed}");
+    }
+}
+
 fn assert_recovers_whole(cluster: &mut Cluster) {
     for _ in 0..2 {
         assert_eq!(cluster.recover_all(), Ok(()));

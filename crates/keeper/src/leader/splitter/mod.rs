@@ -59,6 +59,8 @@ pub struct Splitter {
     cancelled: Option<Cancellation>,
     /// `NEVER` while no split concerns this shard.
     step_at: Moment,
+    /// The rows have not been seen to have its last step.
+    has_stepped: bool,
     /// The version of the view that it last looked at.
     seen: Option<u64>,
     /// How often it has told the directory how the present split has ended.
@@ -117,6 +119,7 @@ impl Splitter {
             shown: None,
             cancelled: None,
             step_at: now,
+            has_stepped: false,
             seen: None,
             reports: 0,
             rests_until: now,
@@ -223,7 +226,13 @@ impl Splitter {
         self.start.note_charter(charter);
     }
 
-    pub fn poll(&mut self, cx: &mut Context, outbox: &mut Outbox) -> Result<(), Damaged> {
+    /// Each step is chosen by the rows, so it waits while they may lack the last one.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        outbox: &mut Outbox,
+        are_rows_behind: bool,
+    ) -> Result<(), Damaged> {
         let it = &Surroundings::of(cx);
         let Context { tables, proposal, out, .. } = cx;
         if self.is_ending() {
@@ -236,10 +245,18 @@ impl Splitter {
         if self.owned.is_none() && self.copier.must_clear(tables)? {
             self.step_at = self.step_at.min(it.now + SPLIT_STEP);
         }
+        if are_rows_behind && self.has_stepped {
+            if self.step_at <= it.now {
+                self.step_at = it.now + SPLIT_STEP;
+            }
+            return Ok(());
+        }
+        self.has_stepped = false;
         let is_news = self.seen.replace(it.view.version) != Some(it.view.version);
         if it.now < self.step_at && !(is_news && self.step_at == Moment::NEVER) {
             return Ok(());
         }
+        self.has_stepped = true;
         let (splitting, ordered) = (tables.get(&SplittingKey)?, it.view.split());
         let own = ordered.filter(|split| split.parent == self.shard);
         let is_parent = splitting.is_some() || own.is_some();
