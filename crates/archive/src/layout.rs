@@ -180,11 +180,16 @@ impl Cut {
 
     /// Whether that record of another timeline is known to be older than all cuts of this one.
     pub fn began_after(&self, other: TimelineId, record: u64) -> bool {
-        let end = self.extras.get(|it| match it {
-            CutExtra::BeganAfter(ends) => ends.iter().find(|(id, _)| *id == other),
+        self.ends_of_earlier().iter().any(|(id, last)| *id == other && record <= *last)
+    }
+
+    /// See [`CutExtra::BeganAfter`].
+    pub fn ends_of_earlier(&self) -> &[(TimelineId, u64)] {
+        let ends = self.extras.get(|it| match it {
+            CutExtra::BeganAfter(ends) => Some(&ends[..]),
             _ => None,
         });
-        end.is_some_and(|(_, last)| record <= *last)
+        ends.unwrap_or_default()
     }
 
     pub fn part(&self, shard: ShardId) -> Option<&Part> {

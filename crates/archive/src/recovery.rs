@@ -265,11 +265,14 @@ impl Recovery {
         own.merge(forgotten::effects(self.reader(), &self.target)?);
         own.merge(effects_of_damaged_cut(self.reader(), &self.last)?);
         let mut all = own.without_notes();
+        let present = self.runtime.block_on(timelines(&self.timeline.location, |_| true))?;
         for (timeline, last) in &self.successors {
             self.runtime.block_on(leaving::check_not_left(timeline, last))?;
             let mut found = effects_of_damaged_cut(Reader { timeline, ..self.reader() }, last)?;
             self.add_chains(&mut found, timeline, 0, last.number)?;
-            all.merge(found.of_successor(self.last.time()));
+            let is_gone = |id| !present.iter().any(|it| it.id == id);
+            let follows_deleted = succession::between(&self.last, last).any(is_gone);
+            all.merge(found.of_successor(self.last.time(), follows_deleted));
         }
         Ok(all)
     }

@@ -39,3 +39,9 @@ pub fn is_successor(other: TimelineId, last: &Cut, own: TimelineId, target: &Cut
     // They ran side by side, or release 0.6 or earlier began the later one.
     last.time() > target.time()
 }
+
+/// The timelines that the one with the cut `later` found at its beginning, and that with `earlier` did not.
+pub fn between(earlier: &Cut, later: &Cut) -> impl Iterator<Item = TimelineId> {
+    let found = later.ends_of_earlier().iter().map(|(id, _)| *id);
+    found.filter(|id| !earlier.began_after(*id, 0))
+}

@@ -6,7 +6,7 @@ use twinrun_keeper::image::EffectRow;
 use twinrun_proto::audit::Operation;
 use twinrun_proto::effect::EffectKey;
 use twinrun_proto::{Entity, Name, Seal, Timestamp};
-use twinrun_shard::rows::{Kind, Stage};
+use twinrun_shard::rows::{EffectExtra, Kind, Stage};
 
 /// A key alone names no payment, as after a loss or a restore it may be given another request.
 type Identity = (EffectKey, Seal);
@@ -85,10 +85,18 @@ impl Findings {
     /// For a successor of the timeline that is restored, and whose own log has all until `end`. What the
     /// successor was handed from that time it never sent. What it was handed from a later time stays, as
     /// the timeline that sent it may have left the archive.
+    ///
+    /// If one is known to have left, the rest stays too, as that one's clocks may have been behind.
     #[must_use]
-    pub fn of_successor(mut self, end: Timestamp) -> Self {
+    pub fn of_successor(mut self, end: Timestamp, follows_deleted: bool) -> Self {
         for rows in [&mut self.open, &mut self.noted] {
-            rows.retain(|_, row| row.may_have_happened() && (!row.is_stopped || row.issued > end));
+            rows.retain(|_, row| {
+                let seems_own = row.is_stopped && row.issued <= end;
+                if seems_own {
+                    row.extras.set(EffectExtra::MayBeBooked);
+                }
+                row.may_have_happened() && (!seems_own || follows_deleted)
+            });
         }
         self
     }

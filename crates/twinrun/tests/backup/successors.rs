@@ -407,15 +407,13 @@ fn a_predecessor_that_is_dated_ahead_does_not_pass_for_a_successor() {
     assert_eq!(family.replace(2, &[]).unwrap(), [""; 0]);
 }
 
-/// A note does not name the timeline that sent its effect, so only its time tells it from one of the
-/// restored timeline's own.
+/// A note does not name the timeline that sent its effect, and by its time it is the restored one's own.
 #[test]
-#[should_panic(expected = "the payout is hidden")]
-fn known_issue_a_cut_that_is_dated_ahead_hides_no_payout_of_a_deleted_successor() {
+fn a_cut_that_is_dated_ahead_hides_no_payout_of_a_deleted_successor() {
     let (mut family, before) = successor_of_a_cut_that_is_dated_ahead();
     assert_eq!(family.replace(1, &["--until", &before]).unwrap(), ["rent"]);
     drop(family.start_last());
     family.replace(2, &[]).unwrap();
     fs::remove_dir_all(family.archive.join(&family.timelines[1])).unwrap();
-    assert_eq!(family.replace(0, &[]).unwrap(), ["rent"], "the payout is hidden");
+    assert_eq!(family.replace(0, &[]).unwrap(), ["rent"]);
 }
