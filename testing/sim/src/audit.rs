@@ -23,6 +23,7 @@ pub(crate) const TIME_TO_FINISH: Duration = Duration::from_secs(300);
 const AFTERGLOW: Duration = Duration::from_millis(600);
 /// Between two tries of a step that keeps failing.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+const NOTICE_STOP_AFTER: Duration = Duration::from_secs(12);
 
 /// The first check that a simulation failed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -96,7 +97,7 @@ impl Cluster {
 
     /// Repeats a step until it passes. What is still wrong at the deadline is the failure.
     pub(crate) fn persist(&mut self, deadline: Moment, step: Step) -> Result<(), Failure> {
-        let mut pause = Duration::from_millis(20);
+        let (mut pause, began) = (Duration::from_millis(20), self.world.now);
         loop {
             self.correct_builds();
             let result = step(self);
@@ -105,7 +106,8 @@ impl Cluster {
                 return result;
             }
             self.follow_runbook_for_forks();
-            if pause == LONGEST_PAUSE {
+            // A round takes long if the operator's questions go to a shard that has stopped.
+            if self.world.now >= began + NOTICE_STOP_AFTER {
                 self.follow_runbook_for_empty_thirds();
             }
             self.follow_runbook_after_recovery();

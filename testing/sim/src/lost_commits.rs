@@ -91,7 +91,7 @@ impl Cluster {
             }
         }
         (self.plan.kinds, self.plan.features) = (kinds, features);
-        self.record.cut_off_replica = None;
+        self.record.cut_off_replicas.clear();
         // The command may be slow to get to its search, or be interrupted.
         self.run_for(SECOND * (self.plan.seed % 3) as u32);
         self.persist(deadline, Self::search_for_half_done_calls)?;
@@ -103,6 +103,7 @@ impl Cluster {
         let lost_calls = self.lost_calls()?;
         self.record.note_lost_calls(|call| lost_calls.iter().any(|line| names(line, call)));
         let halves = self.strike_out_losses(&exposure, &lost_calls)?;
+        self.expect_revoked_denials(&exposure);
         self.discard_lost_calls()?;
         self.discard_lost_sends(&exposure, halves)?;
         self.outwait_doubted_tickets();
@@ -151,7 +152,7 @@ impl Cluster {
         let slots = self.newest_view().slots.clone();
         let owned = slots.range_of(shard).expect("it is in the map");
         self.withhold_log(shard, keeper);
-        self.record.cut_off_replica = Some(((shard, keeper), owned));
+        self.record.cut_off_replicas.insert((shard, keeper), owned);
         self.load(40, Duration::ZERO, SECOND / 5);
         self.run_for(SECOND / 10);
         self.split(shard, owned.middle());
@@ -264,6 +265,17 @@ impl Cluster {
             halves.push(half);
         }
         Ok(halves)
+    }
+
+    /// A transfer that was declined in the unproven end of the surviving log has expired. So may any of that
+    /// time which has no outcome, and the audit holds the books to having no commit of it.
+    fn expect_revoked_denials(&mut self, exposure: &Exposure) {
+        let calls = &self.record.history.calls;
+        let mut keys = BTreeSet::from_iter(
+            calls.iter().filter(|it| exposure.spans(it)).map(|it| it.key.clone()),
+        );
+        calls.iter().filter(|it| it.answer.is_final()).for_each(|it| _ = keys.remove(&it.key));
+        self.record.note_lost_calls(|call| keys.contains(&call.key));
     }
 
     fn recall(&mut self, call: &Call) -> Result<Noted, Failure> {

@@ -70,6 +70,13 @@ struct Arguments {
     trial: Trial,
 }
 
+impl Arguments {
+    /// The checks of that recovery allow for no other loss, and an archive would demand a restore.
+    fn excludes_lost_commits(&self) -> bool {
+        !self.disasters.is_empty() || self.with.contains(&Feature::Archive)
+    }
+}
+
 #[derive(Default)]
 struct Totals {
     seeds: u64,
@@ -87,6 +94,12 @@ thread_local! {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
+    if (arguments.lost_commits || arguments.lost_split) && arguments.excludes_lost_commits() {
+        eprintln!(
+            "--lost-commits and --lost-split go with no disaster and no archive; try --disasters lost-disks"
+        );
+        return ExitCode::FAILURE;
+    }
     if let Some(folder) = &arguments.corpus {
         let written = write_corpus(folder).inspect_err(|e| eprintln!("{}: {e}", folder.display()));
         return ExitCode::from(u8::from(written.is_err()));
@@ -154,20 +167,23 @@ fn write_corpus(folder: &Path) -> std::io::Result<()> {
 }
 
 fn simulate(arguments: &Arguments, seed: u64) -> (Option<Tally>, Result<(), Failure>) {
-    let plan = match (arguments.fuzz, arguments.plain) {
-        (true, _) => Plan::fuzzing(seed),
-        (_, true) => Plan::plain(seed),
-        _ => Plan::random(seed),
+    let mut plan = if arguments.fuzz { Plan::fuzzing(seed) } else { Plan::plain(seed) };
+    // Which features a seed may draw depends on this.
+    plan.loses_commits = match arguments.excludes_lost_commits() {
+        true => false,
+        false => plan.loses_commits || arguments.lost_commits,
     };
-    let mut plan = arguments.with.iter().fold(plan, |plan, feature| plan.with(*feature));
-    if !arguments.disasters.is_empty() {
-        (plan.disasters, plan.loses_commits) = (Vec::new(), false);
-        plan.features.remove(&Feature::Spare);
-        plan = arguments.disasters.iter().fold(plan, |plan, it| plan.with_disaster(*it));
-    }
-    plan.loses_commits |= arguments.lost_commits;
     if arguments.lost_split {
         plan = plan.with_lost_split();
+    }
+    if !arguments.fuzz && !arguments.plain {
+        plan = plan.with_random_features();
+    }
+    let mut plan = arguments.with.iter().fold(plan, |plan, feature| plan.with(*feature));
+    if !arguments.disasters.is_empty() {
+        plan.disasters.clear();
+        plan.features.remove(&Feature::Spare);
+        plan = arguments.disasters.iter().fold(plan, |plan, it| plan.with_disaster(*it));
     }
     if !arguments.troubles.is_empty() {
         plan.troubles.clone_from(&arguments.troubles);

@@ -117,13 +117,18 @@ impl Plan {
         }
     }
 
-    /// A plain plan, with some of the features, and in every other seed with a disaster.
     pub fn random(seed: u64) -> Self {
-        let dice = &mut Dice::seed_from_u64(seed.rotate_left(32));
+        Self::plain(seed).with_random_features()
+    }
+
+    /// With some of the features that go with this plan, and in every other seed with a disaster.
+    #[must_use]
+    pub fn with_random_features(self) -> Self {
+        let dice = &mut Dice::seed_from_u64(self.seed.rotate_left(32));
         let plan = Self {
             cut_every: Duration::from_millis(pick(dice, &[200, 1000, 1000])),
             base_every: Duration::from_secs(pick(dice, &[20, 86_400])),
-            ..Self::plain(seed)
+            ..self
         };
         let has_disaster = !plan.loses_commits && dice.random();
         let mut features = Feature::value_variants().to_vec();

@@ -48,9 +48,11 @@ pub(crate) struct Record {
     pub replays_recovery: bool,
     /// Of the feed, as they stood before a shard lost commits.
     pub consumers: Vec<crate::past_commits::Consumer>,
-    /// A replica that is cut off from its shard's log, with the slots that it last knew to be agreed.
-    pub cut_off_replica:
-        Option<((twinrun_proto::ShardId, crate::Host), twinrun_proto::slots::SlotRange)>,
+    /// The replicas that are cut off from their shards' logs, with the slots that they last knew to be agreed.
+    pub cut_off_replicas: std::collections::BTreeMap<
+        (twinrun_proto::ShardId, crate::Host),
+        twinrun_proto::slots::SlotRange,
+    >,
     /// Each shard that a recovery took back to before a split, with a child that already had its slots.
     pub undone_splits: BTreeSet<[twinrun_proto::ShardId; 2]>,
     /// How many shards the last recovery knew of, until a search for half-done calls has followed it.

@@ -65,7 +65,7 @@ impl Cluster {
         for ShardPlan { source, order, .. } in &plan.shards {
             // A leader that is cut off may release the slots by itself, and still lacks the agreed release.
             let replica = (order.shard, self.world.network.hosts[source]);
-            let agreed = self.record.cut_off_replica.filter(|it| it.0 == replica).map(|it| it.1);
+            let agreed = self.record.cut_off_replicas.get(&replica).copied();
             let Some(regained) = agreed.or(owned(&roll.present[source].replicas[&order.shard]))
             else {
                 continue;

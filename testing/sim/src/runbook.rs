@@ -173,6 +173,8 @@ impl Cluster {
                 && !disk.has_store(shard)
                 && (self.record.forgotten.iter().any(took_log)
                     || self.record.damaged_disks.contains(&third.host)
+                    // A charter names a voter that has saved the fork, and may never reach it.
+                    || !third.drive.lock().ever_logged.contains(&shard)
                     || self.may_be_sound_and_empty(third.host, shard))
         })
     }

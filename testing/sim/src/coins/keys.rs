@@ -7,8 +7,8 @@ use twinrun_proto::outcome::Refusal;
 use twinrun_proto::proof::End;
 use twinrun_proto::{Entity, Moment, Name, Timestamp};
 
-use super::Loss;
 use super::handlers::{Ask, Reply};
+use super::{Loss, Remains};
 use crate::world::EPOCH;
 
 /// One call of a client, which it repeats, recalls, cancels and queries.
@@ -158,7 +158,9 @@ impl Key {
     /// A loss may take a key's commit, but the key must never again pass for one that has not run.
     fn contradiction(&self, first: &Heard, then: &Heard, losses: &[Loss]) -> Option<&'static str> {
         use Told::{Ended, Expired, Needless, Seen, Unused};
-        let is_lost = losses.iter().any(|it| first.may_be_undone_by(it) && it.until < then.came);
+        let mut losses =
+            losses.iter().filter(|it| first.may_be_undone_by(it) && it.until < then.came);
+        let is_lost = losses.clone().next().is_some();
         let has_committed = first.told.is_commit();
         match (&first.told, &then.told) {
             (first, then) if first == then => None,
@@ -170,7 +172,11 @@ impl Key {
             // What is left may have the call under way, and then completes it in its own way.
             (Ended(End::Committed { .. }), Ended(End::Committed { .. })) if is_lost => None,
             // A leader that was cut off had ended it otherwise, and a recovery has kept that log.
-            (Ended(_) | Seen(true), Ended(end)) if is_lost && is_from_before(end, losses) => None,
+            (Ended(_) | Seen(true), Ended(end))
+                if losses.any(|it| self.may_be_unproven(end, it)) =>
+            {
+                None
+            }
             (_, Ended(End::Committed { .. })) if has_committed => Some("has run twice"),
             (_, Unused | Ended(_)) if has_committed => {
                 Some("has committed, and is then said not to have")
@@ -182,14 +188,19 @@ impl Key {
             _ => Some("has had two outcomes"),
         }
     }
-}
 
-/// Whether the run that ended in this way began before a loss. A deletion's result does not say.
-fn is_from_before(end: &End, losses: &[Loss]) -> bool {
-    let began = match end {
-        End::Committed { result, .. } => serde_json::from_slice(result).map(|it: Reply| it.at).ok(),
-        End::Declined { reason } => reason.parse().map(Timestamp).ok(),
-        _ => return false,
-    };
-    began.is_none_or(|began| losses.iter().any(|it| began <= EPOCH + (it.until - Moment(0))))
+    /// Whether this ending can be from the unproven end of a log that this loss has left.
+    fn may_be_unproven(&self, end: &End, loss: &Loss) -> bool {
+        let began = match (end, loss.remains) {
+            (_, Remains::Cut) => None,
+            // A deletion's result has no time.
+            (End::Committed { .. }, _) if self.act == Act::Delete => return true,
+            (End::Committed { result, .. }, _) => {
+                serde_json::from_slice(result).map(|it: Reply| it.at).ok()
+            }
+            (End::Declined { reason }, Remains::TornCopies) => reason.parse().map(Timestamp).ok(),
+            _ => None,
+        };
+        began.is_some_and(|began| began <= EPOCH + (loss.until - Moment(0)))
+    }
 }

@@ -12,6 +12,7 @@ mod keys;
 mod routes;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use handlers::{Ask, Coin, Hop, Pouch};
@@ -45,6 +46,10 @@ pub(crate) struct Coins {
     /// While this is set, clients ask for nothing else.
     pub are_alone: bool,
     pub losses: Vec<Loss>,
+    /// The coins before this one have all stopped.
+    first_moving: usize,
+    /// Those that may have been on their way when the last forced recovery lost commits.
+    exposed: Range<usize>,
     /// The coins that the list of sends has named.
     listed_sends: BTreeSet<usize>,
     /// How many more it has listed without their names.
@@ -60,8 +65,20 @@ pub(crate) struct Loss {
     pub since: Moment,
     /// No later request is answered by a lost commit.
     pub until: Moment,
+    pub remains: Remains,
     /// Whether an archive has every payout of that time.
     pub is_archived: bool,
+}
+
+/// What the cluster goes on from after a loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Remains {
+    /// It has only proven entries.
+    Cut,
+    /// It may end in entries that a cut-off leader has logged alone.
+    OneLog,
+    /// So may the best of these, and they pass for disks that have lost nothing.
+    TornCopies,
 }
 
 pub(crate) fn is_coin(payout: &BankRequest) -> bool {
@@ -82,6 +99,18 @@ impl Coins {
         result: Result<Answer, Error>,
     ) -> Result<(), Failure> {
         self.keys[key].note(way, sent, came, result).map_err(|why| Failure::new("Replies", why))
+    }
+
+    /// Call this after an audit.
+    pub fn note_rest(&mut self) {
+        self.first_moving = self.keys.len();
+    }
+
+    pub fn note_loss(&mut self, loss: Loss) {
+        if loss.remains != Remains::Cut {
+            self.exposed = self.first_moving..self.keys.len();
+        }
+        self.losses.push(loss);
     }
 
     fn note_listed(&mut self, line: &ParkedSend) {
@@ -107,10 +136,13 @@ impl Cluster {
     pub(crate) fn note_listed_coins(&mut self, line: &ParkedSend) {
         // The line of an undone split names no send, but all the entities whose sends may be torn.
         let is_covered = |key: &&Key| {
-            let pouches = key.ask.coin.route.iter().filter_map(Hop::pouch).map(|it| entity(it));
-            pouches.chain([key.entity.clone()]).any(|it| self.is_kept_under(line, &it))
+            let route = &key.ask.coin.route;
+            let pouches = route.iter().filter_map(Hop::pouch).map(|it| entity(it));
+            !route.is_empty()
+                && pouches.chain([key.entity.clone()]).any(|it| self.is_kept_under(line, &it))
         };
-        let covered = self.record.coins.keys.iter().filter(is_covered);
+        let Coins { keys, exposed, .. } = &self.record.coins;
+        let covered = keys[exposed.clone()].iter().filter(is_covered);
         let covered = Vec::from_iter(covered.map(|key| key.ask.coin.id));
         self.record.coins.listed_sends.extend(covered);
         self.record.coins.note_listed(line);

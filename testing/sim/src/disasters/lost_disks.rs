@@ -10,7 +10,7 @@ use twinrun_proto::{Moment, ShardId};
 
 use super::SECOND;
 use crate::audit::{TIME_TO_FINISH, unfinished};
-use crate::coins::Loss;
+use crate::coins::{Loss, Remains};
 use crate::plan::pick;
 use crate::{Cluster, Failure, Feature, Host, Image};
 
@@ -32,7 +32,12 @@ impl Cluster {
                 self.split(shard, owned.middle());
             }
             self.stir();
-            withheld.insert(pick(&mut self.world.dice, &logs));
+            let log = pick(&mut self.world.dice, &logs);
+            if withheld.insert(log)
+                && let Some(owned) = self.newest_view().slots.range_of(log)
+            {
+                self.record.cut_off_replicas.insert((log, holders[0]), owned);
+            }
             self.withhold_logs(Vec::from_iter(withheld.clone()), holders[0]);
         }
         self.stir();
@@ -40,6 +45,7 @@ impl Cluster {
         let placement = self.newest_view().placement[&shard].clone();
         if replicas.iter().any(|it| !placement.replicas.contains(it)) {
             self.world.network.tampering = None;
+            self.record.cut_off_replicas.clear();
             return self.lose_disks();
         }
 
@@ -48,7 +54,7 @@ impl Cluster {
         self.cut_power(holders[0]);
         self.world.network.tampering = None;
         holders[1..].iter().for_each(|keeper| self.swap_disk(*keeper, empty.clone()));
-        self.note_loss(since, true);
+        self.note_loss(since, Remains::OneLog, true);
         holders.into_iter().for_each(|keeper| self.restart(keeper));
         Ok(())
     }
@@ -69,7 +75,7 @@ impl Cluster {
 
         info!("fault: keepers move to copies from different moments");
         copies.into_iter().for_each(|(keeper, copy)| self.swap_disk(keeper, copy));
-        self.note_loss(since, true);
+        self.note_loss(since, Remains::TornCopies, true);
         for keeper in self.keepers() {
             self.restart(keeper);
             self.declare_moved(keeper);
@@ -88,10 +94,10 @@ impl Cluster {
     }
 
     /// The commits since then may be lost, and their last answers are on their way.
-    pub(super) fn note_loss(&mut self, since: Moment, may_be_archived: bool) {
+    pub(super) fn note_loss(&mut self, since: Moment, remains: Remains, may_be_archived: bool) {
         let is_archived = may_be_archived && self.plan.has(Feature::Archive);
         let until = self.world.now + SECOND / 10;
-        self.record.coins.losses.push(Loss { since, until, is_archived });
+        self.record.coins.note_loss(Loss { since, until, remains, is_archived });
         self.forget_orders_that_a_loss_overrides();
         self.run_for(SECOND / 10);
     }
@@ -121,6 +127,7 @@ impl Cluster {
                 return Err(unfinished(planned, "a forced recovery does not end"));
             }
         }
+        self.record.cut_off_replicas.clear();
         let interruption = pick(&mut self.world.dice, &[0, 0, 2, 30]) * SECOND;
         self.repeat_open_keys(interruption);
         self.run_for(interruption);

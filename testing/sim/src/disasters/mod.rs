@@ -76,6 +76,7 @@ impl Cluster {
         let longest_delay = if care == Care::Hasty { SECOND } else { 30 * SECOND };
         self.record.coins.leeway = Leeway { longest_delay, has_late_inline_effects: true };
         self.record.coins.are_alone = true;
+        self.record.coins.note_rest();
         self.work_a_while();
         match disaster {
             Disaster::LostDisks => self.suffer_and_recover(Self::lose_disks)?,

@@ -163,7 +163,7 @@ impl Cluster {
     }
 
     fn replace_by(&mut self, backup: &Backup, since: Moment, is_archived: bool) {
-        self.note_loss(since, is_archived);
+        self.note_loss(since, crate::coins::Remains::Cut, is_archived);
         let outage = pick(&mut self.world.dice, &[1, 1, 20]) * SECOND;
         self.run_for(outage);
         self.set_archive_down(false);

@@ -260,6 +260,8 @@ pub(crate) struct Drive {
     pub table_to_lose: Option<(ShardId, Table)>,
     /// Each shard's [`Image::election_term`] when its replica was last opened.
     pub elections_found: BTreeMap<ShardId, u64>,
+    /// The shards of which it has ever synced an entry.
+    pub ever_logged: BTreeSet<ShardId>,
     /// How long each lane's latest sync takes.
     pub sync_times: BTreeMap<u16, Duration>,
     lanes: BTreeMap<u16, Queue>,
@@ -293,6 +295,7 @@ impl Drive {
         let queue = self.lanes.entry(lane).or_default();
         while !self.is_full && queue.synced < ticket {
             for (shard, write) in queue.writes.pop_front().expect("the ticket was given out") {
+                self.ever_logged.extend(matches!(write, LogWrite::Append(_)).then_some(shard));
                 self.image.write(shard, write);
             }
             queue.synced += 1;
