@@ -78,6 +78,7 @@ use twinrun_proto::effect::Salt;
 use twinrun_proto::fault::Faults;
 use twinrun_proto::proof::Agreement;
 use twinrun_proto::timeline::Beginning;
+use twinrun_proto::version::Versions;
 use twinrun_proto::view::Shape;
 use twinrun_proto::{Seal, ShardId};
 use twinrun_released as released;
@@ -187,7 +188,11 @@ impl ShardState {
         assert_eq!(id.index, self.applied() + 1, "entries are applied in order");
         let (own, hasher) = (self.proposed.pop_front(), self.tables.hasher());
         let applied = with_arena(|arena| {
-            match Decoded::read_with(own.as_ref(), id.index, data, hasher, arena)? {
+            let decoded = match Decoded::read_with(own.as_ref(), id.index, data, hasher, arena) {
+                Ok(decoded) => decoded,
+                Err(damage) => return self.apply_unreadable((id, seal), data, damage, arena),
+            };
+            match decoded {
                 Decoded::Current(entry) => self.apply_current(id, seal, entry, arena, is_leader),
                 Decoded::Released(entry) if !self.is_converted() => self.replay(id, seal, entry),
                 Decoded::Released(_) => {
@@ -305,6 +310,27 @@ impl ShardState {
             voided,
             tally,
         })
+    }
+
+    /// A bit can flip in an entry before its leader seals it. Every replica then has the same bytes, and none
+    /// could ever get past them. So the entry is void, and its leader makes way as for any void item.
+    ///
+    /// An earlier release's entry may have been confirmed, so this build's failure to read one stops the shard.
+    #[cold]
+    fn apply_unreadable<'e>(
+        &'e mut self,
+        (id, seal): (LogId, Seal),
+        data: &[u8],
+        damage: Damaged,
+        arena: &'e Bump,
+    ) -> Result<Applied, Damaged> {
+        if entry::Entry::version_of(data) != Some(Versions::OF_THIS_BUILD.newest) {
+            return Err(damage);
+        }
+        tracing::warn!(shard = %self.shard, why = %damage, "a log item is void");
+        let (version, at) = Default::default();
+        let blank = EntryRef { version, at, items: bumpalo::collections::Vec::new_in(arena) };
+        Ok(Applied { voided: 1, ..self.apply_current(id, seal, blank, arena, false)? })
     }
 
     /// Applies an entry of release 0.1. Nobody acts on what it gives rise to: its term is over.

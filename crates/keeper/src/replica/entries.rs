@@ -79,7 +79,7 @@ impl Replica {
                 self.replicate(env, local, out, |it, _, _| it.relinquish());
                 break;
             }
-            match parts.and_then(|parts| self.apply(entry::id(logged), parts)) {
+            match parts.and_then(|parts| self.apply(logged, parts)) {
                 Ok(Some(count)) => voided += count,
                 Ok(None) => break,
                 // An entry is hashed once, as it arrives, and may have been damaged in memory since.
@@ -98,11 +98,16 @@ impl Replica {
     }
 
     /// Returns how many items were void, unless the entry must wait for a state.
-    fn apply(&mut self, id: LogId, parts: entry::Parts) -> Result<Option<u64>, Damaged> {
+    fn apply(&mut self, logged: &LogEntry, parts: entry::Parts) -> Result<Option<u64>, Damaged> {
+        let id = entry::id(logged);
         let (seal, payload) = (parts.seal, take_agreement(&mut self.state, parts)?);
         let applied = self.state.try_apply((id, seal), &payload, self.replicator.is_leader())?;
         let Some(applied) = applied else { return Ok(None) };
         let (total, voided) = (total(applied), applied.voided);
+        if voided > 0 && !entry::is_sealed(self.shard, logged) {
+            self.state.roll_back(id.index - 1);
+            return Err(Damaged(format!("log entry {} has changed in memory", id.index)));
+        }
         self.replicator.note_applied(id, total);
         self.replicator.note_committed(self.state.head().index());
         Ok(Some(voided))

@@ -366,3 +366,31 @@ fn a_leaders_own_copy_of_an_entry_stands_in_only_for_the_bytes_that_it_has_logge
     let applied = rig.state.apply((LogId::FIRST, Seal::of_bytes(&other)), &other, true).unwrap();
     assert!(matches!(applied.statements[..], [AnyStatement::Answer(Answer::Unused(_))]));
 }
+
+#[test]
+fn an_entry_whose_framing_has_a_flipped_bit_stops_no_replica() {
+    let encoded = |version| {
+        let read = || Item::Read { entity: account("ann"), nonce: Seal(1) };
+        let (items, mut data) = (vec![read(), Item::Barrier, read()], Vec::new());
+        crate::entry::Entry { version, items, ..Default::default() }.encode_into(&mut data);
+        data
+    };
+    let flipped = |version, bit: usize, is_leader| {
+        let (mut rig, mut data) = (Rig::new(), encoded(version));
+        data[bit / 8] ^= 1 << (bit % 8);
+        let id = twinrun_proto::disk::LogId { term: 1, index: 1 };
+        let applied = rig.state.apply((id, Seal::of_bytes(&data)), &data, is_leader);
+        let verdict = applied.map(|it| (it.digest(), it.voided)).ok()?;
+        assert_eq!(rig.apply(vec![Item::Barrier]).voided, 0);
+        Some(verdict)
+    };
+    let version = twinrun_proto::version::Versions::OF_THIS_BUILD.newest;
+    // The first byte is the version.
+    for bit in 8..8 * encoded(version).len() {
+        let verdict = flipped(version, bit, true);
+        assert!(verdict.is_some() && verdict == flipped(version, bit, false), "bit {bit}");
+    }
+    let in_packing = 15;
+    assert_eq!(flipped(version, in_packing, true).unwrap().1, 1);
+    assert_eq!(flipped(twinrun_proto::version::Version::RELEASE_0_6, in_packing, true), None);
+}
