@@ -51,6 +51,7 @@ Each file is named after its symptom.
 - [Chaos: the independent check](design/chaos.md)
 - [The client, and the HTTP API on top of it](design/client.md)
 - [One machine's clocks](design/clocks.md)
+- [Denials that only a forced election has proven](design/unproven-denials.md)
 - [What a replica spends on a commit](design/commit-cost.md)
 - [Storing each commit's history](design/commit-history.md)
 - [Commit](design/commit.md)

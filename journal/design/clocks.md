@@ -29,3 +29,16 @@ come every 4 s and the bound is 5 s, so no new message was needed.
 
 The turn's clock moved from each tape to the dispatch. That was planned as a saving of 33 bytes a step, and turned out to be the
 fix for the second row too.
+
+## Two wrong clocks, one after the other
+
+With no worker in reach, keepers compare their own clocks four times a second. A test made each keeper's clock a month fast in turn, and hung in 2 of 20 runs:
+the last reading of the one that had just been put right bore out the next, and a cut was dated a month ahead. The two were never wrong at once, so the product was at fault.
+
+| Option | Verdict |
+| --- | --- |
+| Wait 5 s between the faults in the test | It passed 40 of 40, and hid the fault. |
+| Compare only the answers to one question | Not built. One slow answer still spans both faults. |
+| **Compare only clocks that ran steadily through one common moment** | **Chosen.** An answer repeats the moment of its question, so no delay can stretch that span. It passed 30 of 30 at a load of about 30. |
+
+A keeper now needs two rounds for its first such time, which is 250 ms more. Workers' sealed readings are unchanged: a replica has only those, so two machines that are wrong alike within 5 s still count as two faults.

@@ -18,8 +18,13 @@ One that had ended before the restored timeline began is not. See `crates/archiv
 
 **Tests.** `a_cut_that_is_dated_ahead_hides_no_successor` and `a_predecessor_that_is_dated_ahead_does_not_pass_for_a_successor`, in the `backup` tests.
 
+## A successor whose folder is deleted
+
+A third timeline's note of its payout counted only if it was dated after the restored timeline's end. That third one's cuts name the timelines that it found, so a restore can see that one of them is gone.
+It then lists all that the third was handed, and marks what is dated earlier as possibly booked. To store the sender in each note would be exact, but takes a new item and a new row, and old notes would lack it.
+
 ## What is left
 
 - Times still decide between timelines that ran side by side. They also do if the later one began under release 0.6 or earlier, or could not list the other's cuts.
-- If a successor's folder is deleted, a third timeline's note of its payout counts only if it is dated after the restored timeline's end. A `known_issue_` test shows that.
+- They also do for a successor whose folder was deleted before the next timeline's first cut.
 - By reading, the time for which a deletion's repeated work is doubted also runs from the restored cut's time to a successor's last effect.

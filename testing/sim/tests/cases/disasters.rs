@@ -10,9 +10,14 @@ use super::SECOND;
 #[test]
 #[should_panic(expected = "Doubt")]
 fn known_issue_a_restored_spare_sends_the_payouts_of_the_work_that_it_is_later_given() {
-    let mut cluster = Cluster::start(Plan::calm(0).with(Feature::Spare).with(Feature::Coins));
-    cluster.survive(Disaster::OldBackup).unwrap();
-    assert_eq!(cluster.shard_count(), 1, "the spare is not left over");
+    // The disaster's own troubles may include a split, which uses the spare up.
+    let restored_with_spare = |seed| {
+        let plan = Plan::calm(seed).with(Feature::Spare).with(Feature::Coins);
+        let mut cluster = Cluster::start(plan);
+        cluster.survive(Disaster::OldBackup).unwrap();
+        (cluster.shard_count() == 1).then_some(cluster)
+    };
+    let mut cluster = (0..20).find_map(restored_with_spare).expect("a spare is left over");
     cluster.run_for(60 * SECOND);
     cluster.load(100, SECOND / 100, SECOND);
     cluster.run_for(SECOND / 2);
