@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 use crate::error::Unavailable;
 use crate::finding::Finding;
-use crate::runtime::{EffectType, Judged, LOOKUP_TIME, Loss, Upgrades};
+use crate::runtime::{EFFECT_TIME, EffectType, Judged, LOOKUP_TIME, Loss, Upgrades};
 use crate::wire::Wire;
 
 /// A question to a service that changes nothing, and so may be asked again on another attempt.
@@ -35,7 +35,7 @@ pub trait Effect: Serialize + DeserializeOwned + PartialEq + 'static {
     /// The name under which workers know the service.
     const SERVICE: &'static str;
     /// With no answer by then, the effect is unknown.
-    const TIMEOUT: Duration = Duration::from_secs(30);
+    const TIMEOUT: Duration = EFFECT_TIME;
 
     type Request: Wire;
     type Answer: Wire;

@@ -53,7 +53,7 @@ impl Schemas {
 
 /// Generated types send a field's default when it is left out. But a handler may take a `null` for an
 /// order to clear something, and a default such as today's date was computed when the worker started.
-fn drop_defaults(schema: &mut Schema) {
+pub(crate) fn drop_defaults(schema: &mut Schema) {
     RecursiveTransform(|it: &mut Schema| drop(it.remove("default"))).transform(schema);
 }
 

@@ -204,6 +204,17 @@ impl Cluster {
     /// Lets the workers finish their open effects, and then ends everything. The keepers are not
     /// drained: none is left to hand over to, and all that they acknowledged is on disk.
     pub fn stop(mut self) {
+        self.drain_workers();
+    }
+
+    /// Lets the workers finish their open effects, and starts each again. It does not wait until they serve.
+    pub fn restart_workers(&mut self) -> anyhow::Result<()> {
+        self.drain_workers();
+        let names = Vec::from_iter(self.manifest.workers().map(|it| it.name.clone()));
+        names.iter().try_for_each(|name| self.restart(name))
+    }
+
+    fn drain_workers(&mut self) {
         for worker in self.manifest.workers() {
             let _ = self.signal(&worker.name, Signal::TERM);
             let _ = self.signal(&worker.name, Signal::CONT);

@@ -14,6 +14,7 @@ mod new;
 mod remote;
 mod replay;
 mod restore;
+mod script;
 mod worker;
 
 use std::io::Write;
@@ -45,6 +46,12 @@ enum Command {
     Worker(worker::Args),
     /// Make a project with a handler and a test
     New(new::Args),
+    /// Make a worker of a project's TypeScript handlers
+    Pack(script::PackArgs),
+    /// Write this version of the npm package @twinrun/sdk into a project
+    Sdk(script::SdkArgs),
+    #[command(hide = true)]
+    TestKit(script::KitArgs),
     /// Run a saved divergence again on this machine, with no outside calls
     Replay(replay::Args),
     /// Measure a cluster under open-loop load, and audit its answers
@@ -70,9 +77,14 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Err(error) = run(Cli::parse().command) else { return ExitCode::SUCCESS };
-    eprintln!("error: {error:#}");
-    ExitCode::FAILURE
+    let ended = twinrun_script::Bundle::packed().and_then(|packed| match packed {
+        Some(bundle) => worker::run_packed(script::app_of(&bundle)?),
+        None => run(Cli::parse().command).map(|()| ExitCode::SUCCESS),
+    });
+    ended.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -91,6 +103,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Keeper(args) => keeper::run(args),
         Command::Worker(args) => worker::run(args),
         Command::New(args) => new::run(args),
+        Command::Pack(args) => script::pack(args),
+        Command::Sdk(args) => script::sdk(args),
+        Command::TestKit(args) => script::serve_test_kit(args),
         Command::Replay(args) => replay::run(args),
         Command::Mocks(args) => mocks::run(args),
         Command::Key => Ok(writeln!(std::io::stdout(), "{}", twinrun_client::new_key())?),

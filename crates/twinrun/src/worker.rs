@@ -1,11 +1,13 @@
 //! `twinrun worker`: the example ledger, as one node.
 
+use std::process::ExitCode;
 use std::time::Duration;
 
-use twinrun_sdk::{Worker, WorkerArgs};
+use clap::Parser;
+use twinrun_sdk::{App, Worker, WorkerArgs};
 use twinrun_specimens::evolving;
 
-#[derive(clap::Args)]
+#[derive(Parser)]
 pub struct Args {
     #[command(flatten)]
     worker: WorkerArgs,
@@ -39,7 +41,19 @@ pub fn cost_flag(handler_us: Option<u32>) -> Vec<String> {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cost = Duration::from_micros(args.handler_us.unwrap_or(0).into());
-    let ledger = twinrun_ledger::app_with_cost(cost, args.handler_one_in);
+    serve(twinrun_ledger::app_with_cost(cost, args.handler_one_in), args)
+}
+
+/// For a copy of this program that `twinrun pack` has made. It has the command line of any user's worker,
+/// except under `twinrun chaos`.
+pub fn run_packed(app: App) -> anyhow::Result<ExitCode> {
+    match std::env::args_os().any(|it| it == "--specimens") {
+        true => serve(app, Args::parse()).map(|()| ExitCode::SUCCESS),
+        false => Ok(Worker::new(app).main()),
+    }
+}
+
+fn serve(ledger: App, args: Args) -> anyhow::Result<()> {
     let app = match (args.specimens, args.next_schema) {
         _ if args.cards => twinrun_cards::app(),
         (false, _) => ledger,

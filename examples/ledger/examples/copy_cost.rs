@@ -4,6 +4,8 @@
 //!
 //! Under `valgrind --tool=callgrind --toggle-collect='*::serve'`, pass a line's name, such as
 //! `deposit`. That line alone then runs, for 6,400 copies, so that instructions can be counted.
+//!
+//! To time the ledger in TypeScript, name its `index.ts`, in a project, in `TWINRUN_LEDGER`.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -16,8 +18,9 @@ use twinrun_proto::request::{Origin, Record, Request};
 use twinrun_proto::tape::{Observed, Tape};
 use twinrun_proto::worker::{Dispatch, FromWorker, Preludes, Run, Stamp, Step, ToWorker};
 use twinrun_proto::{BuildId, Incarnation, MachineId, NodeId, Now, ShardId, codec};
+use twinrun_script::{Bundle, Script};
 use twinrun_sdk::http::HttpResponse;
-use twinrun_sdk::{Allocator, Context, Entity, Result, Wire};
+use twinrun_sdk::{Allocator, App, Context, Entity, Result, Wire};
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
@@ -36,7 +39,11 @@ async fn random(cx: Context<Account>, calls: u32) -> Result<u64> {
 }
 
 fn main() {
-    let app = twinrun_ledger::app().public("clock", clock).public("random", random);
+    let script = std::env::var_os("TWINRUN_LEDGER").map(|it| Bundle::build(it.as_ref()));
+    let script = script.map(|it| Script::load(&it?)?.add_to(App::new()));
+    let is_rust = script.is_none();
+    let rust = || Ok(twinrun_ledger::app().public("clock", clock).public("random", random));
+    let app = script.unwrap_or_else(rust).expect("the ledger loads");
     let identity = Identity { member: ME, incarnation: Incarnation(0), build: BuildId(0) };
     let engine = &mut Engine::new(app, identity, Faults::new(0));
 
@@ -65,7 +72,7 @@ fn main() {
             println!("{:>7.0} ns  {name}", time_commit(engine, step, notes));
         }
     }
-    if only.is_some() {
+    if only.is_some() || !is_rust {
         return;
     }
     for call in ["clock", "random"] {

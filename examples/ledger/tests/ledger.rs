@@ -1,16 +1,34 @@
 //! The ledger's handlers, on three copies each.
+//!
+//! `.ci/typescript` runs these on the ledger in TypeScript too, by naming its `index.ts` in `TWINRUN_LEDGER`.
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use twinrun_ledger::{Account, Amount, FeeAccount, UNCLAIMED, app, app_with_cost};
+use twinrun_ledger::{Account, Amount, FeeAccount, UNCLAIMED, app_with_cost};
+use twinrun_script::{Bundle, Script};
 use twinrun_sdk::http::{HttpRequest, HttpResponse};
 use twinrun_sdk::testing::{BouncedSend, Fault, FaultKind, Rejection, Reply, TestKit, Value, json};
-use twinrun_sdk::{MINUTE, SECOND};
+use twinrun_sdk::{App, MINUTE, SECOND};
 
 const ALICE: &str = "account/alice";
 const DEBITS: [&str; 6] = ["withdraw", "transfer", "split", "authorize", "payout", "payout_now"];
+
+static SCRIPT: LazyLock<Option<Script>> = LazyLock::new(|| {
+    let entry = std::env::var_os("TWINRUN_LEDGER")?;
+    Some(Script::load(&Bundle::build(entry.as_ref()).unwrap()).unwrap())
+});
+
+fn app() -> App {
+    SCRIPT.as_ref().map_or_else(twinrun_ledger::app, |it| it.add_to(App::new()).unwrap())
+}
+
+/// The words of the validator that the ledger's language has.
+fn worded(by_serde: &'static str, by_zod: &'static str) -> &'static str {
+    if SCRIPT.is_some() { by_zod } else { by_serde }
+}
 
 /// Alice has 100, `risk` scores everything 10, and `bank` pays.
 fn funded(copies: usize) -> TestKit {
@@ -97,12 +115,28 @@ fn malformed_bodies_are_refused_with_their_cause() {
     for (handler, body, cause) in [
         ("deposit", json!({"amount": 0}), "amount must be from 1"),
         ("deposit", json!({"amount": Amount::MAX + 1}), "amount must be from 1"),
-        ("deposit", json!({"amount": -1}), "amount: invalid value"),
-        ("deposit", json!({"amount": 1.5}), "amount: invalid type"),
-        ("deposit", json!([5]), "expected an object"),
-        ("deposit", json!({}), "missing field `amount`"),
-        ("withdraw", json!({"amount": 1, "if_balance": 5}), "unknown field `if_balance`"),
-        ("split", json!({"legs": [{"to": "b", "amount": 1, "fee": 1}]}), "unknown field `fee`"),
+        (
+            "deposit",
+            json!({"amount": -1}),
+            worded("amount: invalid value", "amount: an amount must be"),
+        ),
+        (
+            "deposit",
+            json!({"amount": 1.5}),
+            worded("amount: invalid type", "amount: Invalid input"),
+        ),
+        ("deposit", json!([5]), worded("expected an object", "expected object")),
+        ("deposit", json!({}), worded("missing field `amount`", "amount: Invalid input")),
+        (
+            "withdraw",
+            json!({"amount": 1, "if_balance": 5}),
+            worded("unknown field `if_balance`", r#"key: "if_balance""#),
+        ),
+        (
+            "split",
+            json!({"legs": [{"to": "b", "amount": 1, "fee": 1}]}),
+            worded("unknown field `fee`", r#"key: "fee""#),
+        ),
         ("transfer", json!({"to": "", "amount": 1}), "to: the entity key must be"),
         ("split", json!({"legs": []}), "1 to 1000 legs"),
         ("split", json!({"legs": [{"to": "b", "amount": 0}]}), "legs[0].amount"),
@@ -379,7 +413,7 @@ fn a_payout_in_doubt_is_settled_only_by_the_banks_record_of_that_very_payout() {
 
 #[test]
 fn a_deleted_account_takes_no_call_and_no_credit() {
-    let mut kit = TestKit::new(twinrun_ledger::app());
+    let mut kit = TestKit::new(app());
     kit.invoke("account/ann", "deposit", json!({"amount": 100})).unwrap();
     assert_eq!(kit.delete("account/ann"), Err(Rejection::Declined("balance_not_zero".into())));
     assert_eq!([kit.delete("account/bob"), kit.delete("account/bob")], [Ok(()), Ok(())]);

@@ -195,22 +195,38 @@ impl App {
     /// Adds a handler of an entity type that need not be a Rust type. See [`runtime`](crate::runtime).
     #[doc(hidden)]
     #[must_use]
-    pub fn handler<T: StateType>(
+    pub fn handler<T: StateType>(self, of: &T, handler: NamedHandler) -> Self {
+        self.try_handler(of, handler).unwrap_or_else(|why| panic!("{why}"))
+    }
+
+    /// Has each thread that will run handlers call this before it takes work, so that what is slow to
+    /// set up is not taken for a slow handler.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn preparing_threads(mut self, prepare: impl Fn() + Send + Sync + 'static) -> Self {
+        Arc::make_mut(&mut self.0).preparations.push(Arc::new(prepare));
+        self
+    }
+
+    /// Like [`Self::handler`], for names that a user has given at run time.
+    #[doc(hidden)]
+    pub fn try_handler<T: StateType>(
         mut self,
         of: &T,
         NamedHandler { entry, effect }: NamedHandler,
-    ) -> Self {
+    ) -> Result<Self, String> {
         let (kind, name, schema) = (of.name(), entry.name.clone(), of.schema());
-        assert!(is_schema(schema), "cannot register {kind}: a schema must be below 2^31 - 1");
+        if !is_schema(schema) {
+            return Err(format!("cannot register {kind}: a schema must be below 2^31 - 1"));
+        }
         let valid = check_identifier("entity type", kind).and(match entry.invoker {
             Invoker::Deletion => Ok(()),
             _ => check_identifier("handler", &name),
         });
-        valid.unwrap_or_else(|error| panic!("cannot register {kind}/{name}: {error}"));
+        valid.map_err(|error| format!("cannot register {kind}/{name}: {error}"))?;
         check_carried_names(of)
-            .unwrap_or_else(|why| panic!("cannot register {kind}: in State::CARRIED, {why}"));
-        indexes::check_definitions(of)
-            .unwrap_or_else(|why| panic!("cannot register {kind}: {why}"));
+            .map_err(|why| format!("cannot register {kind}: in State::CARRIED, {why}"))?;
+        indexes::check_definitions(of).map_err(|why| format!("cannot register {kind}: {why}"))?;
 
         let (registry, state, checked) =
             (Arc::make_mut(&mut self.0), TypeId::of::<T>(), of.clone());
@@ -223,12 +239,14 @@ impl App {
             indexes: of.indexes().map(|it| it.to_definition()).collect(),
             handlers: HashMap::from_iter([(REWRITE.into(), indexes::rewriting(of.clone()).entry)]),
         });
-        let is_same = (entity_type.state, entity_type.schema) == (state, schema);
-        assert!(is_same, "two state types are both called {kind}");
-        let earlier = entity_type.handlers.insert(name.as_str().into(), entry);
-        assert!(earlier.is_none(), "{kind}/{name} is registered twice");
+        if (entity_type.state, entity_type.schema) != (state, schema) {
+            return Err(format!("two state types are both called {kind}"));
+        }
+        if entity_type.handlers.insert(name.as_str().into(), entry).is_some() {
+            return Err(format!("{kind}/{name} is registered twice"));
+        }
         registry.effects.extend(effect);
-        self
+        Ok(self)
     }
 
     fn register<S: State, I: 'static, H: Handler<S, I>>(

@@ -2,6 +2,7 @@
 
 mod calls;
 mod handler;
+mod named;
 mod sends;
 mod services;
 mod shared;

@@ -78,8 +78,8 @@ impl<S: State> Context<S> {
 
 /// A send that is held until its handler commits, and can still be adjusted.
 pub struct Sent<'a, S, I> {
-    held: HeldSend<'a>,
-    types: PhantomData<fn(S, I)>,
+    pub(super) held: HeldSend<'a>,
+    pub(super) types: PhantomData<fn(S, I)>,
 }
 
 impl<S: State, I> Sent<'_, S, I> {

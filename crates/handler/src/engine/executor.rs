@@ -47,6 +47,7 @@ impl Executor {
     pub fn new(id: ExecutorId, app: App, identity: Identity, faults: Faults) -> Self {
         let (pulse, shared) = Default::default();
         let host = Rc::new(Host { registry: app.into_registry(), faults, pulse, shared });
+        host.registry.preparations.iter().for_each(|prepare| prepare());
         let (waiting, spares, updates, played) = Default::default();
         Self { id, host, identity, waiting, spares, waits: Waits::new(id), updates, played }
     }

@@ -28,6 +28,8 @@ pub(crate) struct Registry {
     pub effects: Vec<RegisteredEffect>,
     /// The type in which each of this worker's services writes its answers.
     pub answers: HashMap<String, &'static WireType>,
+    /// What each thread runs before its first handler.
+    pub preparations: Vec<Arc<dyn Fn() + Send + Sync>>,
 }
 
 #[derive(Clone)]

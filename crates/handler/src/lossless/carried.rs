@@ -4,9 +4,6 @@
 //! with a space before its name: `{ "note":"x","balance":1}`. Canonical JSON has no such space, so no
 //! value can forge the mark, and every other reader sees an ordinary field.
 
-use serde::Serialize;
-use twinrun_proto::json;
-
 use super::Loss;
 use super::parts::{Key, Members};
 
@@ -68,16 +65,15 @@ impl<'a> Fields<'a> {
     }
 }
 
-/// Fails unless a type that `reads` these fields, and has this default, both reads and writes a
+/// Fails unless a type that `reads` these fields, and has this outline, both reads and writes a
 /// top-level field of this name.
 pub(crate) fn check_name(
     name: &str,
     reads: Option<&[impl AsRef<str>]>,
-    default: &impl Serialize,
+    outline: &str,
 ) -> Result<(), Loss> {
     let reads = reads.ok_or_else(|| Loss(ONLY_STRUCTS.into()))?;
-    let outline = json::outline(default)?;
-    let written: Members = serde_json::from_str(&outline).unwrap_or_default();
+    let written: Members = serde_json::from_str(outline).unwrap_or_default();
     if has(reads, name) && written.contains_key(&Key(name.into())) {
         return Ok(());
     }

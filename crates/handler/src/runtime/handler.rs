@@ -3,11 +3,14 @@
 use std::pin::Pin;
 use std::sync::Arc;
 
+use schemars::Schema;
+
 use super::effect_lookup::look_up;
 use super::effect_type::EffectType;
 use super::{Ended, Invoker, Runtime};
 use crate::invocation::registry::{Entry, RegisteredEffect, Start};
 use crate::lossless::{Loss, Upgrades};
+use crate::schemas::drop_defaults;
 use crate::wire::WireType;
 
 /// What [`App::handler`](crate::App::handler) takes.
@@ -59,7 +62,9 @@ impl NamedHandler {
     }
 
     /// Gives callers the JSON schemas of its input and its result.
-    pub fn with_schemas(mut self, input: String, result: String) -> Self {
+    pub fn with_schemas(mut self, mut input: Schema, result: &Schema) -> Self {
+        drop_defaults(&mut input);
+        let [input, result] = [&input, result].map(|it| it.as_value().to_string());
         self.entry.describe = Some(Arc::new(move |_| (input.clone(), result.clone())));
         self
     }

@@ -24,6 +24,7 @@ pub(crate) mod state_type;
 use std::rc::Rc;
 use std::time::Duration;
 
+pub use schemars::Schema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinrun_proto::outcome::Ending;
@@ -42,6 +43,8 @@ pub use crate::lossless::{Loss, Upgrades, check_containment, read_upgraded};
 
 /// How long a lookup may take, unless it says otherwise.
 pub const LOOKUP_TIME: Duration = Duration::from_secs(5);
+/// How long an effect's answer may take, unless it says otherwise.
+pub const EFFECT_TIME: Duration = Duration::from_secs(30);
 
 /// A value that is stored as JSON, and must read back as an equal one.
 pub trait Stored: Serialize + DeserializeOwned + PartialEq {}

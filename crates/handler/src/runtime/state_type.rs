@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use twinrun_proto::index::Index;
-use twinrun_proto::json;
+use twinrun_proto::json::{self, BadJson};
 use twinrun_proto::limits::STATE_BYTES;
 
 use super::{Stored, indexes};
@@ -27,13 +27,18 @@ pub trait StateType: Clone + Send + Sync + 'static {
     fn fields(&self) -> Option<&[Self::FieldName]>;
     fn default(&self) -> Self::Value;
 
+    /// JSON that has every top-level field which it ever writes.
+    fn outline(&self) -> Result<String, BadJson> {
+        json::outline(&self.default())
+    }
+
     /// Reads a text of this schema or an earlier one, from which the fields that it carries along are
     /// gone. It must fail if writing the value again would lose any of the text.
     fn read(&self, schema: u32, stored: &[u8], upgrades: &Upgrades) -> Result<Self::Value>;
 }
 
 pub(crate) fn check_carried_names(of: &impl StateType) -> Result<(), Loss> {
-    let check = |name: &str| carried::check_name(name, of.fields(), &of.default());
+    let check = |name: &str| carried::check_name(name, of.fields(), &of.outline()?);
     of.carried().iter().map(AsRef::as_ref).try_for_each(check)
 }
 

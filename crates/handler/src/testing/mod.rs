@@ -11,6 +11,7 @@ mod effects;
 mod fakes;
 mod indexes;
 mod invoke;
+mod named;
 mod shared;
 
 use std::collections::BTreeMap;
@@ -29,12 +30,11 @@ use twinrun_proto::effect::EffectKey;
 pub use twinrun_proto::fault::{Fault, FaultKind};
 pub use twinrun_proto::index::lookup::{IndexEntry, IndexLookup, IndexPage};
 use twinrun_proto::json::encode;
-use twinrun_proto::request::{Origin, Purpose, Record, Request};
+use twinrun_proto::request::{Origin, Record, Request};
 use twinrun_proto::shared::SharedTable;
 use twinrun_proto::token::SealedToken;
 use twinrun_proto::{Entity, Name, Seal, Timestamp, TokenId};
 
-use crate::runtime::state_type;
 use crate::state::{State, TypeOfState};
 use crate::{App, Wire};
 
@@ -216,67 +216,32 @@ impl TestKit {
 
     /// The keys of a type's entities that begin with `prefix`, in order.
     pub fn list<S: State>(&self, prefix: &str) -> Vec<String> {
-        self.records_of::<S>()
-            .map(|(key, _)| key)
-            .filter(|key| key.starts_with(prefix))
-            .map(Into::into)
-            .collect()
+        self.list_of(S::TYPE, prefix)
     }
 
     /// The states of all a type's entities, by key. Only [parked](TestKit::parked) sends are in flight.
     pub fn export<S: State>(&self) -> BTreeMap<String, S> {
-        self.records_of::<S>().map(|(key, _)| (key.into(), self.state(key))).collect()
-    }
-
-    fn records_of<S: State>(&self) -> impl Iterator<Item = (&str, &Record)> {
-        self.records
-            .iter()
-            .filter(|(it, record)| it.kind() == S::TYPE && !record.is_tombstone())
-            .map(|(it, record)| (it.key(), record))
+        self.list::<S>("").into_iter().map(|key| (key.clone(), self.state(&key))).collect()
     }
 
     /// The committed state of an entity, or the default if it has none.
     pub fn state<S: State>(&self, key: &str) -> S {
-        let record = self.records.get(&entity_of::<S>(key)).filter(|it| !it.is_tombstone());
-        record.map_or_else(S::default, |record| {
-            state_type::decode(
-                TypeOfState::IT,
-                record.state_schema(),
-                &record.value,
-                self.app.upgrades(),
-            )
-            .expect("the state is readable")
-        })
+        self.state_of(TypeOfState::IT, key)
     }
 
     /// The events that an entity's commits have emitted, oldest first.
     pub fn events<S: State>(&self, key: &str) -> &[Value] {
-        self.events.get(&entity_of::<S>(key)).map_or(&[], Vec::as_slice)
+        self.events_of(&entity_of::<S>(key))
     }
 
     /// How many of the timers that an entity has set for itself have neither fired nor been cancelled.
     pub fn timers<S: State>(&self, key: &str) -> usize {
-        let entity = entity_of::<S>(key);
-        let is_its_timer = |due: &&Due| {
-            matches!(due, Due::Send(Request { subject, .. })
-                if subject.entity == entity && matches!(subject.purpose(), Some(Purpose::Timer(_))))
-        };
-        self.agenda.values().filter(is_its_timer).count()
+        self.timers_of(&entity_of::<S>(key))
     }
 
     /// Stores state as a build with this schema would have, to test a migration. It gets no index entries.
     pub fn store<S: State>(&mut self, key: &str, schema: u32, state: impl Serialize) {
-        let entity = entity_of::<S>(key);
-        let version = self.records.get(&entity).map_or(1, |record| record.version + 1);
-        let mut value = encode(&state).expect("the state has a JSON form");
-        if let Some(marked) = state_type::with_carried_fields(TypeOfState::<S>::IT, &value, None)
-            && schema == S::SCHEMA
-        {
-            value = marked.expect("the state is an object").into();
-        }
-        let record = Record::new(&entity, version, schema, self.now(), value);
-        self.keep_entries(&entity, &record, &[]);
-        self.put_record(entity, record);
+        self.store_as(TypeOfState::<S>::IT, key, schema, state);
     }
 
     /// Replaces the handlers. State, timers and effects stay.

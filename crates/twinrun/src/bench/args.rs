@@ -143,6 +143,9 @@ pub struct OwnCluster {
     /// Keep its data and logs here, or resume them [default: a temporary folder]
     #[arg(long, value_name = "D")]
     pub dir: Option<PathBuf>,
+    /// A worker that `twinrun pack` has made of the example ledger in TypeScript
+    #[arg(long, value_name = "PATH", conflicts_with = "handler_us")]
+    app: Option<PathBuf>,
     /// Give the keepers an archive, in a folder beside their data
     #[arg(long)]
     archive: bool,
@@ -255,6 +258,7 @@ impl OwnCluster {
             workers,
             shards,
             port,
+            app: self.app.clone(),
             takes_cores: true,
             archives: self.archive,
             keeper_args: self.memory_mb.iter().map(|mb| format!("--memory-mb={mb}")).collect(),

@@ -9,13 +9,24 @@ use anyhow::{Context, ensure};
 
 use self::sdk_source::SdkSource;
 
-const TEMPLATE: [(&str, &str); 6] = [
+const RUST: &[(&str, &str)] = &[
     ("Cargo.toml", include_str!("template/Cargo.toml.in")),
     ("clippy.toml", include_str!("template/clippy.toml.in")),
     (".gitignore", "/target\n/cluster\n"),
     ("README.md", include_str!("template/README.md.in")),
     ("src/main.rs", include_str!("template/main.rs.in")),
     ("src/wallet.rs", include_str!("template/wallet.rs.in")),
+];
+
+const TYPESCRIPT: &[(&str, &str)] = &[
+    ("package.json", include_str!("typescript/package.json.in")),
+    ("tsconfig.json", include_str!("typescript/tsconfig.json.in")),
+    (".gitignore", "/node_modules\n/dist\n/cluster\n"),
+    ("README.md", include_str!("typescript/README.md.in")),
+    ("src/index.ts", include_str!("typescript/index.ts.in")),
+    ("src/wallet.ts", include_str!("typescript/wallet.ts.in")),
+    ("test/tsconfig.json", include_str!("typescript/test-tsconfig.json.in")),
+    ("test/wallet.test.ts", include_str!("typescript/wallet.test.ts.in")),
 ];
 
 /// Names that Cargo refuses for a program, or that the project depends on.
@@ -29,12 +40,23 @@ pub struct Args {
     /// The package's name [default: the folder's]
     #[arg(long)]
     name: Option<String>,
-    /// Depend on the SDK in this folder [default: from where this program was installed]
+    /// The handlers' language
+    #[arg(long, default_value = "rust")]
+    lang: Language,
+    /// Depend on the Rust SDK in this folder [default: from where this program was installed]
     #[arg(long, value_name = "DIR")]
     sdk_path: Option<PathBuf>,
 }
 
-pub fn run(Args { path, name, sdk_path }: Args) -> anyhow::Result<()> {
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Language {
+    Rust,
+    #[value(alias = "typescript")]
+    Ts,
+}
+
+pub fn run(Args { path, name, lang, sdk_path }: Args) -> anyhow::Result<()> {
+    ensure!(lang == Language::Rust || sdk_path.is_none(), "--sdk-path is only for Rust");
     let folder = absolute(&path)?;
     let name = name.or_else(|| Some(folder.file_name()?.to_str()?.into())).unwrap_or_default();
     check_name(&name)?;
@@ -42,18 +64,22 @@ pub fn run(Args { path, name, sdk_path }: Args) -> anyhow::Result<()> {
     let is_empty = !twinrun_files::is_file(&folder)? && twinrun_files::list(&folder)?.is_empty();
     ensure!(is_empty, "{} exists and is not an empty folder", path.display());
 
+    let (template, first_commands, app) = match lang {
+        Language::Rust => (RUST, ["cargo test", "cargo build"], format!("target/debug/{name}")),
+        Language::Ts => (TYPESCRIPT, ["npm install", "npm test"], "src/index.ts".into()),
+    };
     let write = || {
-        fs::create_dir_all(folder.join("src"))?;
-        TEMPLATE.iter().try_for_each(|(file, text)| {
+        for (file, text) in template {
             let text = text.replace("{{name}}", &name).replace("{{sdk}}", &sdk.dependency());
-            fs::write(folder.join(file), text)
-        })
+            fs::create_dir_all(folder.join(file).with_file_name(""))?;
+            fs::write(folder.join(file), text)?;
+        }
+        if lang == Language::Ts { twinrun_script::package::write(&folder) } else { Ok(()) }
     };
     write().with_context(|| format!("cannot write to {}", path.display()))?;
     println!("Made {name} in {}. In that folder:\n", path.display());
-    println!("    cargo test");
-    println!("    cargo build");
-    println!("    twinrun dev --dir cluster --app target/debug/{name}");
+    first_commands.iter().for_each(|command| println!("    {command}"));
+    println!("    twinrun dev --dir cluster --app {app}");
     Ok(())
 }
 

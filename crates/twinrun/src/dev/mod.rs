@@ -1,5 +1,7 @@
 //! `twinrun dev`: a cluster on this machine, in the foreground.
 
+mod reload;
+
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -10,6 +12,9 @@ use twinrun_net::{Dialer, shutdown_signal};
 use twinrun_proto::names::check_identifier;
 use twinrun_proto::timeline::Affiliation;
 use twinrun_proto::view::REPLICAS;
+use twinrun_script::Bundle;
+
+use self::reload::Reloader;
 
 const POLL: Duration = Duration::from_millis(25);
 const PROGRESS: Duration = Duration::from_secs(2);
@@ -40,7 +45,7 @@ pub struct Args {
     /// The first of a consecutive range of ports, or 0 to find a free range
     #[arg(long, value_name = "P", default_value_t = 7400)]
     port: u16,
-    /// Your worker binary, in place of the example ledger
+    /// Your worker binary or your src/index.ts, in place of the example ledger
     #[arg(long, value_name = "PATH", conflicts_with = "handler_us")]
     app: Option<PathBuf>,
     /// Microseconds of processor time that each copy of a transfer, authorize, withdraw or payout
@@ -78,6 +83,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let Args { dir, replicas, workers, copies, shards, port, app, allow_faults, .. } = args;
     let first_replicas = replicas.map_or_else(|| Options::replicas_in(&dir), Ok)?;
     let keepers = args.keepers.unwrap_or(first_replicas);
+    let entry = app.as_deref().filter(|it| Bundle::is_entry(it));
+    let reloader = entry.map(|it| Reloader::start(it, &dir)).transpose()?;
     let mut options = Options {
         keepers,
         replicas,
@@ -86,7 +93,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         copies,
         shards,
         port: (port != 0).then_some(port),
-        app,
+        app: reloader.as_ref().map(|it| it.program.clone()).or(app),
         allow_faults,
         takes_cores: true,
         keeper_args: args.archive.iter().map(|place| format!("--archive={place}")).collect(),
@@ -102,7 +109,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     tokio::select! {
         biased;
         () = told_to_stop => {}
-        failed = watch(&mut cluster) => failed?,
+        failed = watch(&mut cluster, reloader) => failed?,
     }
     eprintln!("stopping");
     cluster.stop();
@@ -110,16 +117,24 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// Returns only if the cluster fails to start.
-async fn watch(cluster: &mut Cluster) -> anyhow::Result<()> {
+async fn watch(cluster: &mut Cluster, mut reloader: Option<Reloader>) -> anyhow::Result<()> {
     let mut exits = signal(SignalKind::child())?;
     await_readiness(cluster).await?;
+    if let Some(reloader) = &reloader {
+        reloader.activate(cluster).await?;
+    }
     announce(cluster);
-    while exits.recv().await.is_some() {
-        for (name, status) in cluster.reap() {
-            eprintln!("{name} ended ({status}), and is not restarted");
+    loop {
+        let change = async { Some(reloader.as_mut()?.next_change().await) };
+        tokio::select! {
+            _ = exits.recv() => for (name, status) in cluster.reap() {
+                eprintln!("{name} ended ({status}), and is not restarted");
+            },
+            Some(bundle) = change => {
+                reloader.as_mut().expect("it has seen a change").reload(cluster, bundle).await?;
+            }
         }
     }
-    Ok(())
 }
 
 async fn await_readiness(cluster: &mut Cluster) -> anyhow::Result<()> {

@@ -1,0 +1,3 @@
+import './features';
+import './probes';
+import './stored';
