@@ -65,7 +65,7 @@ impl Reloader {
         let joined = loop {
             let is_ready = cluster.waiting_for()?.is_empty();
             let mut builds = admin.builds().await?.builds.into_iter();
-            match builds.find(|it| it.id == build && it.workers as usize >= workers) {
+            match builds.find(|it| it.id == build && it.workers >= workers) {
                 Some(joined) if is_ready => break joined,
                 _ => tokio::time::sleep(POLL).await,
             }
