@@ -13,7 +13,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use twinrun_handler::http::{HttpRequest, HttpResponse};
 use twinrun_handler::runtime::JsonText;
-use twinrun_handler::testing::{Fault, FaultKind, Rejection, Reply, TestKit};
+use twinrun_handler::testing::{Fault, FaultKind, IndexLookup, Rejection, Reply, TestKit};
 use twinrun_proto::Entity;
 
 use crate::json::{Purpose, Shape, decode, encode};
@@ -30,6 +30,8 @@ enum Order {
     Events(Entity),
     Timers(Entity),
     List { kind: String, prefix: String },
+    Lookup(Lookup),
+    CallAs(String),
     Now(()),
     Advance(f64),
     Service(String),
@@ -39,6 +41,17 @@ enum Order {
     Inject { copy: usize, kind: FaultKind, count: Option<u64> },
     ClearFaults(()),
     Divergences(()),
+}
+
+#[derive(Deserialize)]
+struct Lookup {
+    kind: String,
+    index: String,
+    prefix: Box<RawValue>,
+    from: Option<Box<RawValue>>,
+    before: Option<Box<RawValue>>,
+    descending: bool,
+    limit: Option<u32>,
 }
 
 /// What a fake service does. `None` in its place never answers.
@@ -78,6 +91,17 @@ impl Script {
     }
 }
 
+impl Lookup {
+    fn into_typed(self) -> IndexLookup {
+        let Self { kind, index, prefix, from, before, descending, limit } = self;
+        let lookup = IndexLookup::new(&kind, &index).prefix(prefix);
+        let lookup = from.into_iter().fold(lookup, IndexLookup::from);
+        let lookup = before.into_iter().fold(lookup, IndexLookup::before);
+        let lookup = limit.into_iter().fold(lookup, IndexLookup::limit);
+        if descending { lookup.descending() } else { lookup }
+    }
+}
+
 impl Server<'_> {
     fn obey(&mut self, order: Order) -> anyhow::Result<Value> {
         let kit = &mut self.kit;
@@ -102,6 +126,14 @@ impl Server<'_> {
             }
             Order::Timers(entity) => json!(kit.timers_of(&entity)),
             Order::List { kind, prefix } => json!(kit.list_of(&kind, &prefix)),
+            Order::Lookup(lookup) => {
+                let page = serde_json::to_string(&kit.lookup(&lookup.into_typed()))?;
+                return self.marked(Shape::exact(), &page);
+            }
+            Order::CallAs(name) => {
+                kit.call_as(&name);
+                Value::Null
+            }
             Order::Now(()) => json!(kit.now().0 / 1000),
             Order::Advance(ms) => json!(kit.advance(Duration::try_from_secs_f64(ms / 1e3)?)),
             Order::Service(name) => {

@@ -1,5 +1,7 @@
 //! What a script has declared. `sdk/src/engine/describe.ts` writes it.
 
+use std::collections::BTreeMap;
+
 use serde::Deserialize;
 use twinrun_handler::runtime::{Invoker, Schema};
 
@@ -20,6 +22,7 @@ pub struct Entity {
     pub schema: u32,
     pub shared: bool,
     pub carried: Vec<String>,
+    pub indexes: BTreeMap<String, Vec<String>>,
     pub fields: Option<Vec<String>>,
     pub state: Form,
     pub migrate: Option<Function>,

@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use twinrun_handler::runtime::{JsonText, Runtime, StateSlot, StateType, Upgrades};
-use twinrun_handler::{Error, Result};
+use twinrun_handler::{Error, Index, Result};
 use twinrun_proto::json::{self, BadJson};
 
 use crate::engine::{Session, Value};
@@ -95,6 +95,10 @@ impl StateType for ScriptState {
 
     fn carried(&self) -> &[String] {
         &self.entity().carried
+    }
+
+    fn indexes(&self) -> impl Iterator<Item = Index<'_, String>> {
+        self.entity().indexes.iter().map(|(name, fields)| Index { name, fields })
     }
 
     fn fields(&self) -> Option<&[String]> {

@@ -6,6 +6,7 @@ import { z } from 'zod';
 export const card = entity(
   'card',
   z.object({ held: z.bigint().default(0n), timer: z.string().optional(), payout: z.string().optional(), status: z.string().default('new') }),
+  { indexes: { by_status: ['status', 'held'] } },
 );
 const Amount = z.bigint().positive();
 

@@ -51,3 +51,6 @@ card.query('peek', { input: z.null() }, async (cx) => {
 
 // @ts-expect-error the result has another type
 card.public('count', { input: z.null(), result: z.bigint() }, () => 1);
+
+// @ts-expect-error the state has no such field
+entity('indexed', z.object({ status: z.string().optional() }), { indexes: { by_status: ['state'] } });

@@ -34,7 +34,17 @@ test('timers fire after a delay or at a time, unless they are cancelled', async 
 });
 
 test('a handler knows its entity and its caller', async () => {
-  assert.deepEqual(await new TestKit().invoke('a', whoAmI, null), ['card/a', 'a', 'test-1', 'test:000000']);
+  const kit = new TestKit();
+  await kit.callAs('checkout');
+  assert.deepEqual(await kit.invoke('a', whoAmI, null), ['card/a', 'a', 'test-1', 'checkout:000000']);
+});
+
+test('an index follows each commit', async () => {
+  const kit = new TestKit();
+  for (const [key, amount] of [['a', 9n], ['b', 2n ** 70n], ['c', 1n], ['a', 1n]] as const) await kit.invoke(key, add, amount);
+  const { entries, complete } = await kit.lookup(card, 'by_status', { prefix: ['new'], from: 2n, descending: true });
+  assert.deepEqual(entries, [{ entity: 'card/b', values: ['new', 2n ** 70n] }, { entity: 'card/a', values: ['new', 10n] }]);
+  assert.ok(complete);
 });
 
 test('a call gives a typed result, or a decline that can be caught', async () => {

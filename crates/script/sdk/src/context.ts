@@ -64,7 +64,7 @@ export class ReadingContext<E extends EntityType, State = Frozen<StateOf<E>>> {
     return host.idempotencyKey();
   }
 
-  /** The ID of the token that a client has invoked this with. */
+  /** The token that a client has invoked this with, as its name and a fingerprint, such as `checkout:3fa9c1`. */
   get caller(): string | undefined {
     return host.caller();
   }

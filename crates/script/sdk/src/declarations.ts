@@ -15,6 +15,8 @@ export interface StateOptions {
   shared?: boolean;
   /** Top-level fields that other builds of this schema may lack, and then write back unchanged. */
   carried?: readonly string[];
+  /** The stored fields by which callers can find these entities, under each index's name. */
+  indexes?: Record<string, readonly string[]>;
   /** Converts state of the earlier schema `from`. Every integer in it is a `bigint`. */
   // eslint-disable-next-line @typescript-eslint/no-explicit-any -- as for `Upgrade`
   migrate?: (stored: any, from: number) => unknown;

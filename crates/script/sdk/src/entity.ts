@@ -30,9 +30,13 @@ function handler<Name extends string, K extends Kind>(of: EntityType<unknown, Na
   return { index: declare(declarations.handlers, { ...declared, entity: of.index, kind, name }), entity: of.name, kind, name };
 }
 
+/** The fields of a state, and paths through them such as `card.last4`. */
+type Path<State> = (keyof State & string) | `${keyof State & string}.${string}`;
+
 export interface EntityOptions<State, Shared extends boolean> extends StateOptions {
   shared?: Shared;
   carried?: readonly (keyof State & string)[];
+  indexes?: Record<string, readonly Path<State>[]>;
 }
 
 /** An entity type whose handlers are written in Rust, in the same worker. */

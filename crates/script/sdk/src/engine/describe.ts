@@ -21,10 +21,10 @@ export function describe(place: (it: Exported) => number, placeParser: (schema: 
     throw new Error(`a timeout for ${service} is not a whole number of milliseconds`);
   };
 
-  const entities = declarations.entities.map(({ name, state, schema = 1, shared = false, carried = [], migrate, upgrade }) => {
+  const entities = declarations.entities.map(({ name, state, schema = 1, shared = false, carried = [], indexes = {}, migrate, upgrade }) => {
     if (!Number.isInteger(schema) || schema < 0 || schema >= 2 ** 32) throw new Error(`the schema of ${name} is not a whole number`);
     const fields = state instanceof z.ZodObject && (state.def.catchall?._zod.def.type ?? 'never') === 'never' ? Object.keys(state.shape) : undefined;
-    return { name, schema, shared, carried, fields, state: form(`the state of ${name}`, state, upgrade), migrate: placeAny(migrate) };
+    return { name, schema, shared, carried, indexes, fields, state: form(`the state of ${name}`, state, upgrade), migrate: placeAny(migrate) };
   });
   const handlers = declarations.handlers.map(({ entity, name, kind, input, result, upgrade, effect, run }) => ({
     entity,

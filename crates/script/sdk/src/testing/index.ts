@@ -103,6 +103,20 @@ export class TestKit {
     return this.#process.order('list', { kind: type.name, prefix });
   }
 
+  /** Finds entries of an index. `from` and `before` bound the field after the prefix. Every integer is a `bigint`. */
+  lookup(
+    type: EntityType,
+    index: string,
+    options: { prefix?: unknown[]; from?: unknown; before?: unknown; descending?: boolean; limit?: number } = {},
+  ): Promise<{ entries: { entity: string; values: unknown[] }[]; complete: boolean }> {
+    return this.#process.order('lookup', { prefix: [], descending: false, ...options, kind: type.name, index });
+  }
+
+  /** Makes the later invocations with a token of this name, in place of `test`. */
+  async callAs(name: string): Promise<void> {
+    await this.#process.order('callAs', name);
+  }
+
   /** In milliseconds since 1970. */
   now(): Promise<number> {
     return this.#process.order('now');
