@@ -138,7 +138,7 @@ impl Plan {
             // A restored spare doubts the work that it is given, however late. That is a known issue.
             Feature::Spare if has_disaster => false,
             // It has dice of its own, so that the seeds without it stay what tests have pinned.
-            Feature::Dockets => Dice::seed_from_u64(!seed).random_bool(feature.share()),
+            Feature::Dockets => Dice::seed_from_u64(!plan.seed).random_bool(feature.share()),
             _ => dice.random_bool(feature.share()),
         });
         let plan = features.into_iter().fold(plan, Self::with);
