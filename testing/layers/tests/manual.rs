@@ -44,7 +44,7 @@ fn leads_somewhere(page: &Path, link: &str) -> bool {
     let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
     let target = if file.is_empty() { page.into() } else { page.with_file_name(file) };
     let has_anchor = || anchors(&fs::read_to_string(&target).unwrap()).contains(anchor);
-    target.exists() && (anchor.is_empty() || has_anchor())
+    target.metadata().is_ok() && (anchor.is_empty() || has_anchor())
 }
 
 #[test]
