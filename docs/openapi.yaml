@@ -1113,7 +1113,14 @@ components:
         archive:
           description: Absent if the cluster has no archive
           type: object
-          properties: {restorable_to: *maybeText, behind_s: {type: [integer, 'null']}}
+          properties:
+            restorable_to: *maybeText
+            behind_s: {type: [integer, 'null']}
+            restore:
+              description: What a restore of that cut must read, and the size of the log at which the next base begins
+              type: [object, 'null']
+              properties: {base_bytes: {type: integer}, log_bytes: {type: integer}, next_base_at_log_bytes: {type: integer}}
+            keeps_versions: {type: boolean, description: Whether the bucket keeps the objects that expire}
         warnings: *names
     Effect:
       type: object

@@ -36,6 +36,8 @@ Each file is named after its symptom.
 - [Reads that are exact in any order](design/reads-in-any-order.md)
 - [Backup](design/backup.md)
 - [The continuous archive](design/archive.md)
+- [The warm standby, and the time of a restore](design/standby.md)
+- [A base that outlasts its keeper](design/resumed-bases.md)
 - [Disks that forget what the archive has](design/forgotten-commits.md)
 - [A claim waits for a cut](design/held-claims.md)
 - [What the archive costs the main job](design/archive-cost.md)

@@ -4,6 +4,7 @@
 //! come for a while. Two may try at once, as only one can have the next number. So there is no
 //! election, and a keeper that cannot reach the archive or the cluster is passed over like a dead one.
 //! One that is passed over while it copies a base goes on with that, and tries for the next cuts too.
+//! The keeper that takes over goes on with it as well, until it sees that the first is alive.
 
 use std::num::NonZeroU64;
 use std::rc::Rc;
@@ -17,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use twinrun_backup::Source;
 use twinrun_client::Client;
 use twinrun_net::Node;
-use twinrun_proto::archive::LONGEST_CUT_PERIOD;
+use twinrun_proto::archive::{Archived, LONGEST_CUT_PERIOD, RestoreSize};
 use twinrun_proto::view::Role;
 use twinrun_proto::{Name, NodeId};
 
@@ -25,7 +26,9 @@ use crate::base::NewBase;
 use crate::cutting::{Draft, announce};
 use crate::heartbeat::Heartbeat;
 use crate::keeper::Keeper;
-use crate::layout::{Base, BaseId, Chain, Cut, CutExtra, HEARTBEAT, Part, Record, record_name};
+use crate::layout::{
+    Base, BaseId, Chain, Cut, CutExtra, HEARTBEAT, Part, Record, Sizes, record_name,
+};
 use crate::scrub::Scrub;
 use crate::succession;
 use crate::timeline::{NotIntact, Timeline};
@@ -43,6 +46,8 @@ const STAGGER: Duration = Duration::from_millis(250);
 const RETRY_CUT_AFTER: Duration = Duration::from_millis(100);
 /// A base is late once it has been due for its whole period, and this much longer.
 const BASE_ALLOWANCE: Duration = Duration::from_secs(60);
+/// It is also late once the log is this many times as large as it was when the base fell due.
+const LATE_AT_LOG_FACTOR: u64 = 3;
 const WARN_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -59,6 +64,9 @@ pub struct Settings {
     #[arg(long, value_name = "TIME", env = "TWINRUN_ARCHIVE_BASE_EVERY", default_value = "24h")]
     #[arg(value_parser = humantime::parse_duration)]
     archive_base_every: Duration,
+    /// Add one sooner, once the log since the last is as large as that base and as this many megabytes
+    #[arg(long, value_name = "MB", env = "TWINRUN_ARCHIVE_BASE_AFTER", default_value = "1000")]
+    archive_base_after: u64,
     /// How fast to copy those rows, in megabytes a second
     #[arg(long, value_name = "MB", env = "TWINRUN_ARCHIVE_BASE_RATE", default_value = "100")]
     archive_base_rate: NonZeroU64,
@@ -67,6 +75,16 @@ pub struct Settings {
 impl Settings {
     fn bytes_per_second(&self) -> NonZeroU64 {
         self.archive_base_rate.saturating_mul(NonZeroU64::new(1_000_000).expect("it is not zero"))
+    }
+
+    /// A restore then replays no more log than it loads rows, and bases cost no more than the log does.
+    fn restore_size(&self, cut: &Cut) -> RestoreSize {
+        let Sizes { logged, base, logged_before_base } = cut.sizes();
+        RestoreSize {
+            base_bytes: base,
+            log_bytes: logged - logged_before_base,
+            next_base_at_log_bytes: base.max(self.archive_base_after.saturating_mul(1_000_000)),
+        }
     }
 }
 
@@ -97,6 +115,7 @@ impl Archiver {
             archive: None,
             archive_cut_every: cut_every,
             archive_base_every: base_every,
+            archive_base_after: u64::MAX,
             archive_base_rate: NonZeroU64::MAX,
         };
         Self { settings, location }
@@ -280,7 +299,7 @@ impl Task {
             new.archiver == self.keeper && new.chain.first_cut == old.chain.first_cut
         });
         let seen = self.last.as_ref().zip(cut.as_ref());
-        self.new_base.take_if(|it| seen.is_none_or(|(old, new)| outdates_base(it.id, old, new)));
+        self.new_base.take_if(|it| seen.is_none_or(|(old, new)| outdates_base(it, old, new)));
         let base = cut.as_ref().and_then(|it| it.chain.latest_base).filter(|_| is_own_chain);
         self.scrubbing.take_if(|it| Some(it.base) != base);
         self.last = cut;
@@ -317,6 +336,10 @@ impl Task {
             leaving::check_may_go_on(&self.timeline, last).await?;
         }
         let is_intact = self.is_intact().await?;
+        if self.new_base.is_none() {
+            let take_over = |last| NewBase::take_over(&self.source, &self.timeline, last);
+            self.new_base = self.last.as_ref().and_then(take_over);
+        }
         let cut = self.next_cut(&draft, is_intact).await?;
         if self.timeline.create(&record_name(cut.number), &Record::Cut(cut.clone())).await? {
             if let Some(why) = draft.silence.as_ref().filter(|_| cut.last_whole + 1 == cut.number) {
@@ -324,7 +347,7 @@ impl Task {
             }
             freshness::log(&self.source.client, draft.logged_cuts(), cut.mark()).await?;
             let shards = Vec::from_iter(draft.shards());
-            spawn_local(announce(&self.source.client, &cut, &shards, self.is_base_late(&cut)));
+            spawn_local(announce(&self.source.client, &cut, &shards, self.news_of(&cut)));
             self.note_cut(Some(cut));
             self.review_base();
             self.review_scrub();
@@ -428,8 +451,17 @@ impl Task {
             }
         };
         let mut extras = draft.extras.clone();
-        extras.remove(|it| matches!(it, CutExtra::NewBase(_)));
-        self.new_base.iter().for_each(|it| extras.set(CutExtra::NewBase(it.id)));
+        extras.remove(|it| matches!(it, CutExtra::NewBase(_) | CutExtra::Copying(_)));
+        let mut sizes = previous.map(Cut::sizes).unwrap_or_default();
+        sizes.logged += draft.uploaded_bytes();
+        if let Some(NewBase { id, copying, manifest, .. }) = &self.new_base {
+            extras.set(CutExtra::NewBase(*id));
+            extras.set(CutExtra::Copying(*copying));
+            if let Some(base) = manifest.as_ref().filter(|_| chain.latest_base == Some(*id)) {
+                (sizes.base, sizes.logged_before_base) = (base.bytes(), copying.logged_before);
+            }
+        }
+        extras.set(CutExtra::Sizes(sizes));
         let (archiver, beginning) = (self.keeper, client.view().beginning);
         if previous.is_none() && succession::is_replacement(beginning) {
             extras.set(CutExtra::BeganAfter(succession::ends_of_others(&self.timeline).await?));
@@ -449,7 +481,7 @@ impl Task {
     }
 
     fn with_new_base(&self, chain: Chain, parts: &[Part]) -> Chain {
-        let is_reached = |Base { heads }: &Base| {
+        let is_reached = |Base { heads, .. }: &Base| {
             heads.len() <= parts.len()
                 && heads
                     .iter()
@@ -485,27 +517,38 @@ impl Task {
         // One that is dated ahead, by clocks that have since been set back, is of no known age.
         let period = self.settings.archive_base_every;
         let is_due = latest.is_none_or(|it| !(it.begun..it.begun + period).contains(&cut.time()));
-        if !is_due || self.new_base.is_some() {
-            return;
+        let size = self.settings.restore_size(cut);
+        if (is_due || size.log_bytes > size.next_base_at_log_bytes) && self.new_base.is_none() {
+            self.new_base = Some(NewBase::begin(&self.source, &self.timeline, cut));
         }
-        let random = self.source.client.draw();
-        let id = BaseId { after_cut: cut.number, begun: cut.time(), random };
-        self.new_base = Some(NewBase::begin(self.source.clone(), self.timeline.clone(), id));
     }
 
-    fn is_base_late(&self, cut: &Cut) -> bool {
+    /// What all shards are told alike.
+    fn news_of(&self, cut: &Cut) -> Archived {
         let longest = self.settings.archive_base_every.saturating_mul(2) + BASE_ALLOWANCE;
-        cut.chain.latest_base.is_some_and(|it| cut.time() - it.begun > longest)
+        let (needs_restore, size) =
+            (cut.chain.abandoned.is_some(), self.settings.restore_size(cut));
+        let has_outgrown = size.log_bytes / LATE_AT_LOG_FACTOR > size.next_base_at_log_bytes;
+        let base = cut.chain.latest_base;
+        Archived {
+            through: Default::default(),
+            restorable_to: base.filter(|_| !needs_restore).map(|_| cut.time()),
+            needs_restore,
+            is_base_late: base.is_some_and(|it| has_outgrown || cut.time() - it.begun > longest),
+            cut: Some(cut.mark()),
+            size,
+            keeps_versions: self.timeline.location.keeps_versions(),
+        }
     }
 }
 
-/// Whether a base that was of use at the cut `old` is of none at `new`. If two keepers copy one, the older
-/// goes on.
-fn outdates_base(base: BaseId, old: &Cut, new: &Cut) -> bool {
+/// Whether a base that was of use at the cut `old` is of none at `new`. If two keepers copy one, the first
+/// to begin goes on.
+fn outdates_base(base: &NewBase, old: &Cut, new: &Cut) -> bool {
     (old.chain.first_cut, old.chain.latest_base) != (new.chain.first_cut, new.chain.latest_base)
         // A base that is ahead of the last cut may hold commits that a restart has since lost.
         || has_restarted(old, &new.parts)
-        || new.new_base().is_some_and(|other| other.after_cut < base.after_cut)
+        || new.copying().is_some_and(|other| other.since < base.copying.since)
 }
 
 /// Whether most keepers of some shard have restarted since the cut `previous`.

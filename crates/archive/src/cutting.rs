@@ -1,10 +1,12 @@
 //! Takes one cut of a running cluster, uploads the log up to it, and tells the shards.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
+use futures_util::{TryStreamExt, stream};
 use twinrun_backup::{Extent, Manifest, Source, Survey};
 use twinrun_client::calls::Destination;
 use twinrun_client::{Client, Error, Patience};
@@ -22,6 +24,8 @@ use crate::timeline::Timeline;
 const LEADER_PATIENCE: Patience = Patience::insisting(Duration::from_secs(3));
 /// After a partial cut. Each cut waits this long for the shards that are down, and so does each effect.
 const OUTAGE_PATIENCE: Patience = Patience::insisting(Duration::from_secs(1));
+/// For each shard. One upload at a time can be slower than a busy shard logs, and would then never catch up.
+const UPLOADS_IN_FLIGHT: usize = 4;
 const REPLICA_PATIENCE: Patience = Patience::yielding(Duration::from_millis(500));
 
 /// A cut whose log is yet to be uploaded.
@@ -43,6 +47,7 @@ struct Tip {
     lineage: Lineage,
     last_cut: Option<CutMark>,
     announced_cut: Option<CutMark>,
+    uploaded_bytes: Cell<u64>,
 }
 
 /// The entry after which a stretch of log begins, with its seal, as far as the archive knows those.
@@ -70,7 +75,16 @@ impl Draft {
             let survey = Survey::new(shard, &extent.view.slots, extent.split, head);
             surveys.push(survey.of_outline(&outline.rows)?);
             let Outline { leader, last_cut, announced_cut, .. } = outline;
-            tips.push(Tip { shard, leader, head, lineage, last_cut, announced_cut });
+            let uploaded_bytes = Cell::new(0);
+            tips.push(Tip {
+                shard,
+                leader,
+                head,
+                lineage,
+                last_cut,
+                announced_cut,
+                uploaded_bytes,
+            });
             time = time.max(outline.at);
         }
         if let Some(why) = silence {
@@ -150,6 +164,10 @@ impl Draft {
         Ok(Some(parts))
     }
 
+    pub fn uploaded_bytes(&self) -> u64 {
+        self.tips.iter().map(|tip| tip.uploaded_bytes.get()).sum()
+    }
+
     /// The parts of a cut that begins a chain.
     pub fn without_log(&self) -> Vec<Part> {
         self.tips.iter().map(|tip| tip.part(None, Vec::new())).collect()
@@ -167,35 +185,54 @@ impl Tip {
         timeline: &Timeline,
         before: Option<&Part>,
     ) -> anyhow::Result<Option<Part>> {
-        let mut after = before.map(|it| it.head.last_entry());
-        let mut last_seal = before.and_then(|it| it.last_seal);
+        let seam = (before.map(|it| it.head.last_entry()), before.and_then(|it| it.last_seal));
         let through = self.head.last_entry();
         // A base may hold commits that the recovery has lost.
-        if after.unwrap_or(LogId::FIRST).term / TERMS_PER_RECOVERY
+        if seam.0.unwrap_or(LogId::FIRST).term / TERMS_PER_RECOVERY
             < through.term / TERMS_PER_RECOVERY
         {
             return Ok(None);
         }
         let mut followers: Vec<_> = client.view().replicas(self.shard).collect();
         followers.retain(|it| *it != self.leader);
-        let (mut segments, mut entries, mut bytes) = (Vec::new(), Vec::<LogEntry>::new(), 0);
-        while after != Some(through) {
-            let Some(more) = self.fetch(client, &mut followers, (after, last_seal)).await? else {
-                return Ok(None);
-            };
+        let fetched = stream::try_unfold((seam, followers), |(after, mut followers)| async move {
+            let next = self.next_segment(client, &mut followers, after).await?;
+            anyhow::Ok(next.map(|(segment, entries)| {
+                ((segment, entries), ((Some(segment.last), Some(segment.seal)), followers))
+            }))
+        });
+        let store = |(segment, entries): (Segment, Vec<LogEntry>)| async move {
+            timeline.store(&segment.name(self.shard), &entries).await.map(|()| segment)
+        };
+        let segments: Vec<Segment> =
+            fetched.map_ok(store).try_buffered(UPLOADS_IN_FLIGHT).try_collect().await?;
+        let (reached, last_seal) =
+            segments.last().map_or(seam, |it| (Some(it.last), Some(it.seal)));
+        Ok((reached == Some(through)).then(|| self.part(last_seal, segments)))
+    }
+
+    /// `None` at the head, or if no replica has the next entries.
+    async fn next_segment(
+        &self,
+        client: &Client,
+        followers: &mut Vec<NodeId>,
+        mut after: Seam,
+    ) -> anyhow::Result<Option<(Segment, Vec<LogEntry>)>> {
+        let through = self.head.last_entry();
+        let (mut entries, mut bytes) = (Vec::<LogEntry>::new(), 0);
+        while after.0 != Some(through) {
+            let Some(more) = self.fetch(client, followers, after).await? else { break };
             bytes += more.iter().map(|entry| entry.data.len()).sum::<usize>();
             entries.extend(more);
             let last = entries.last().expect("an empty answer is refused");
             let (last, seal) = (entry::id(last), entry::parse(last).expect("it is checked").seal);
-            (after, last_seal) = (Some(last), Some(seal));
+            after = (Some(last), Some(seal));
             if bytes >= OBJECT_BYTES || last == through {
-                let segment = Segment { first: entries[0].index, last, seal };
-                timeline.store(&segment.name(self.shard), &entries).await?;
-                segments.push(segment);
-                (entries, bytes) = (Vec::new(), 0);
+                self.uploaded_bytes.update(|it| it + bytes as u64);
+                return Ok(Some((Segment { first: entries[0].index, last, seal }, entries)));
             }
         }
-        Ok(Some(self.part(last_seal, segments)))
+        Ok(None)
     }
 
     /// The next entries, or `None` if no replica has them. The leader has the most to do, so it is
@@ -279,16 +316,11 @@ pub fn announce(
     client: &Client,
     cut: &Cut,
     shards: &[ShardId],
-    is_base_late: bool,
+    news: Archived,
 ) -> impl Future<Output = ()> + use<> {
-    let needs_restore = cut.chain.abandoned.is_some();
-    let restorable_to = cut.chain.latest_base.filter(|_| !needs_restore).map(|_| cut.time());
     let parts = cut.manifest.shards().zip(&cut.parts).filter(|(it, _)| shards.contains(it));
     let news = parts.map(|(shard, part)| {
-        let through = part.head.last_entry();
-        let archived =
-            Archived { through, restorable_to, needs_restore, is_base_late, cut: Some(cut.mark()) };
-        (shard, ArchiveAsk::Stored(archived))
+        (shard, ArchiveAsk::Stored(Archived { through: part.head.last_entry(), ..news }))
     });
     tell_replicas(client, news.collect())
 }

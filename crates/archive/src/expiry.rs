@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::iter::successors;
 use std::time::Duration;
 
-use twinrun_client::admin::wall_clock;
+use twinrun_client::admin::{KEPT_VERSIONS, wall_clock};
 use twinrun_proto::disk::{Row, Table};
 use twinrun_proto::slots::SlotMap;
 use twinrun_proto::{ShardId, Timestamp, codec};
@@ -45,7 +45,7 @@ async fn expire_cuts(keeper: &Keeper) -> anyhow::Result<()> {
     let now = last.time().min(wall_clock());
     let since =
         Timestamp(now.0.saturating_sub(Duration::from_secs(keep_s.into()).as_micros() as u64));
-    keep_cuts_since(&keeper.timeline, &last, since).await
+    keep_cuts_since(&keeper.timeline.clone().patient(), &last, since).await
 }
 
 /// Deletes the bases, log, cuts and history that no restore to this time or a later one needs.
@@ -70,6 +70,9 @@ async fn keep_cuts_since(timeline: &Timeline, last: &Cut, since: Timestamp) -> a
     let slots = last.manifest.slots.clone().with_split(last.manifest.split);
     let first_pages = read_back(timeline, base, &slots).await?;
 
+    if timeline.location.keeps_versions() {
+        tracing::warn!("{}", KEPT_VERSIONS);
+    }
     // A full archive takes no write until these have made room.
     timeline.delete_under(BASES, move |name| is_older(name) && !name.ends_with(MANIFEST)).await?;
     let start = timeline.cut(base.after_cut).await?;
@@ -101,13 +104,14 @@ async fn read_back(
     base: BaseId,
     slots: &SlotMap,
 ) -> anyhow::Result<BTreeMap<ShardId, u64>> {
-    let Base { heads } = timeline.read(&base.manifest_name()).await?;
+    let manifest: Base = timeline.read(&base.manifest_name()).await?;
     let mut first_pages = BTreeMap::new();
-    for shard in (0..heads.len() as u16).map(ShardId) {
+    for parts in manifest.parts(base) {
         let parent = |child: &ShardId| slots.origin_of(*child).map(|(parent, _)| parent);
-        let mut kept_from = BTreeMap::from_iter(successors(Some(shard), parent).map(|it| (it, 0)));
+        let mut kept_from =
+            BTreeMap::from_iter(successors(Some(parts.shard), parent).map(|it| (it, 0)));
         for number in 0.. {
-            let part: BasePart = timeline.read(&base.part_name(shard, number)).await?;
+            let part: BasePart = timeline.read(&parts.name(number)).await?;
             for chunk in &part.chunks {
                 for Row { table, key, value } in codec::decode::<Vec<Row>>(chunk)? {
                     if table == Table::Metadata && key.starts_with(&[ExtentKey::PREFIX]) {

@@ -21,7 +21,7 @@ pub fn effects(reader: Reader, target: &Cut) -> anyhow::Result<Findings> {
         (Some(now), before) => now.lineage.diverges_after(&before.lineage),
         (None, _) => Some(0),
     };
-    let precedes_the_loss = |Base { heads }| {
+    let precedes_the_loss = |Base { heads, .. }| {
         let mut heads = (0..).map(ShardId).zip(heads);
         heads.all(|(shard, head)| forgotten_after(shard).is_none_or(|kept| head.index() <= kept))
     };

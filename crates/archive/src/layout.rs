@@ -5,7 +5,8 @@
 //! | `cuts/000000/001/234` | The [`Record`] with the number 1234 |
 //! | `log/SHARD/FIRST-LAST-TERM-SEAL` | The entries of one [`Segment`] |
 //! | `bases/CUT-ID/manifest` | A [`Base`] |
-//! | `bases/CUT-ID/SHARD/PART` | A [`BasePart`] |
+//! | `bases/CUT-ID/SHARD/ATTEMPT-PART` | A [`BasePart`]. Release 0.6 and earlier give no attempt |
+//! | `bases/CUT-ID/copied/SHARD` | The [`CopiedShard`] of an attempt that has ended |
 //! | `keepers/ID` | Nothing. That keeper reached this place before its first cut |
 //! | `identity/ID` | Nothing. See [`identity`](crate::identity) |
 //! | `endings/TIMELINE` | The last [`Cut`] of another timeline. See [`endings`](crate::endings) |
@@ -14,7 +15,7 @@
 //! | `oldest-cut` | The number of the first cut that has not expired, once any has |
 //! | `history/` | See [`history`](crate::history) |
 //!
-//! Only the last four are ever replaced. Names sort by age, and a cut needs nothing from before its
+//! Only the last four, and the notes of copied shards, are ever replaced. Names sort by age, and a cut needs nothing from before its
 //! base, so old objects can be dropped by their names alone.
 
 use std::fmt;
@@ -95,6 +96,29 @@ pub enum CutExtra {
     NewBase(BaseId),
     /// The number of each other timeline's last record, when this one added its first cut.
     BeganAfter(Vec<(TimelineId, u64)>),
+    /// It comes with [`Self::NewBase`].
+    Copying(Copying),
+    Sizes(Sizes),
+}
+
+/// What another keeper needs to go on with a new base.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Copying {
+    /// The last cut before this cut's archiver began its share of the work.
+    pub since: u64,
+    /// [`Sizes::logged`] when the base was first begun.
+    pub logged_before: u64,
+}
+
+/// In bytes, as the archive stores them.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Sizes {
+    /// All log up to this cut, from whichever cut first counted it.
+    pub logged: u64,
+    /// Of the latest base.
+    pub base: u64,
+    /// What `logged` was when that was begun.
+    pub logged_before_base: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -142,6 +166,24 @@ pub struct BaseId {
 #[derive(Serialize, Deserialize)]
 pub struct Base {
     pub heads: Vec<Head>,
+    pub extras: Extras<BaseExtra>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum BaseExtra {
+    /// For each shard, the attempt whose parts count.
+    Attempts(Vec<u64>),
+    Bytes(u64),
+}
+
+/// All rows of one shard at one head. A base's shards need not be of one moment, as each has its own log.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct CopiedShard {
+    pub head: Head,
+    pub attempt: u64,
+    pub bytes: u64,
+    /// How many shards there were. A replay could not start a child that had left this one by then.
+    pub shards: u16,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -154,6 +196,13 @@ pub struct BasePart {
 impl Cut {
     pub fn mark(&self) -> CutMark {
         CutMark { archive_id: self.archive_id, number: self.number, id: self.id }
+    }
+
+    /// Whether a replay should go on from that cut to this one. It is then in the same chain, its log has not
+    /// expired, and the base would save none of that.
+    pub fn is_reached_from(&self, start: CutMark) -> bool {
+        let is_between = |base: BaseId| (base.after_cut..=self.number).contains(&start.number);
+        start.archive_id == self.archive_id && self.chain.latest_base.is_some_and(is_between)
     }
 
     pub fn is_partial(&self) -> bool {
@@ -176,6 +225,21 @@ impl Cut {
             CutExtra::NewBase(id) => Some(*id),
             _ => None,
         })
+    }
+
+    pub fn copying(&self) -> Option<Copying> {
+        self.extras.get(|it| match it {
+            CutExtra::Copying(copying) => Some(*copying),
+            _ => None,
+        })
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        let sizes = self.extras.get(|it| match it {
+            CutExtra::Sizes(sizes) => Some(*sizes),
+            _ => None,
+        });
+        sizes.unwrap_or_default()
     }
 
     /// Whether that record of another timeline is known to be older than all cuts of this one.
@@ -209,8 +273,55 @@ impl BaseId {
         format!("{self}/{MANIFEST}")
     }
 
-    pub fn part_name(self, shard: ShardId, part: u64) -> String {
-        format!("{self}/{}/{part:08}", shard.0)
+    pub fn copied_name(self, shard: ShardId) -> String {
+        format!("{self}/copied/{}", shard.0)
+    }
+
+    pub fn parts_of(self, shard: ShardId, attempt: Option<u64>) -> BaseParts {
+        BaseParts { base: self, shard, attempt }
+    }
+}
+
+/// Names one shard's parts.
+#[derive(Clone, Copy)]
+pub struct BaseParts {
+    base: BaseId,
+    pub shard: ShardId,
+    attempt: Option<u64>,
+}
+
+impl BaseParts {
+    pub fn name(self, part: u64) -> String {
+        let attempt = self.attempt.map(|it| format!("{it:016x}-")).unwrap_or_default();
+        format!("{}/{}/{attempt}{part:08}", self.base, self.shard.0)
+    }
+}
+
+impl Base {
+    pub fn of(shards: &[CopiedShard]) -> Self {
+        let mut extras = Extras::default();
+        extras.set(BaseExtra::Attempts(shards.iter().map(|it| it.attempt).collect()));
+        extras.set(BaseExtra::Bytes(shards.iter().map(|it| it.bytes).sum()));
+        Self { heads: shards.iter().map(|it| it.head).collect(), extras }
+    }
+
+    /// In the order of the shards. `id` is this base's.
+    pub fn parts(&self, id: BaseId) -> Vec<BaseParts> {
+        let attempt = |shard: usize| {
+            self.extras.get(|it| match it {
+                BaseExtra::Attempts(attempts) => attempts.get(shard).copied(),
+                BaseExtra::Bytes(_) => None,
+            })
+        };
+        (0..self.heads.len()).map(|it| id.parts_of(ShardId(it as u16), attempt(it))).collect()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        let bytes = self.extras.get(|it| match it {
+            BaseExtra::Bytes(bytes) => Some(*bytes),
+            BaseExtra::Attempts(_) => None,
+        });
+        bytes.unwrap_or_default()
     }
 }
 

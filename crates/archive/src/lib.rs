@@ -17,7 +17,7 @@
 //! | `used_disks` | Keeps a restored disk from beginning a second timeline. |
 //! | `policy` | Makes the shards hold their effects for the archive. |
 //! | `cutting`, `base` | Copy one cut, and one base, from the cluster. |
-//! | `patience` | Repeats one upload of a long job. |
+//! | `patience` | Repeats one request of a long job. |
 //! | `scrub` | Reads back what a restore of the last cut needs. |
 //! | `history` | Moves old history here, and serves it. |
 //! | `expiry` | Deletes what the retention policy no longer wants. |
@@ -28,6 +28,7 @@
 //! | `endings` | Remembers when the other timelines ended. |
 //! | `succession` | Tells which of them have carried on the books of a cut. |
 //! | `recovery` | Chooses a cut, and finds what came later. |
+//! | `standby` | Keeps a replay up to date, for a restore to go on from. |
 //! | `forgotten` | Finds the effects that disks forgot, when they were rolled back or lost. |
 
 mod archiver;
@@ -53,6 +54,7 @@ mod policy;
 mod recovery;
 mod replay;
 mod scrub;
+mod standby;
 mod succession;
 mod timeline;
 mod used_disks;
@@ -61,5 +63,6 @@ pub use self::archiver::{Archiver, Settings};
 pub use self::leaving::Places;
 pub use self::location::Location;
 pub use self::recovery::{Later, Recovery, is_archive};
+pub use self::standby::{Setback, Standby};
 pub use self::timeline::last_heads;
 pub use self::used_disks::timeline_begun_with;

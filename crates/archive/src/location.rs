@@ -4,19 +4,23 @@ use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Component, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{anyhow, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{
+    ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutResult, RetryConfig,
+};
 
 use crate::drafts;
+use crate::patience::patiently;
 
 const S3_SCHEME: &str = "s3://";
 /// After that the archiver begins a newer cut, which is of more use than the one that failed.
@@ -40,6 +44,9 @@ pub struct Location {
     credentials: Vec<String>,
     /// The object without which this is some other place than the archive.
     identity: Option<String>,
+    is_patient: bool,
+    /// As the answer to the last write has shown.
+    keeps_versions: Arc<AtomicBool>,
 }
 
 impl Location {
@@ -67,6 +74,8 @@ impl Location {
             folder: Some(folder),
             credentials: Vec::new(),
             identity: None,
+            is_patient: false,
+            keeps_versions: Arc::default(),
         })
     }
 
@@ -79,6 +88,8 @@ impl Location {
             folder: None,
             credentials: Vec::new(),
             identity: None,
+            is_patient: false,
+            keeps_versions: Arc::default(),
         }
     }
 
@@ -100,6 +111,11 @@ impl Location {
         let (bucket, prefix) = address.split_once('/').unwrap_or((address, ""));
         ensure!(!bucket.is_empty(), "write the archive as {S3_SCHEME}BUCKET/PREFIX");
 
+        // A bucket with Object Lock refuses a write that has no checksum.
+        let builder = match setting(AmazonS3ConfigKey::Checksum) {
+            Some(_) => builder,
+            None => builder.with_checksum_algorithm(Checksum::SHA256),
+        };
         _ = twinrun_net::ring_provider().install_default();
         let retry = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
         let limited = |builder: AmazonS3Builder, key, time| {
@@ -120,6 +136,8 @@ impl Location {
             folder: None,
             credentials,
             identity: None,
+            is_patient: false,
+            keeps_versions: Arc::default(),
         })
     }
 
@@ -132,16 +150,40 @@ impl Location {
         Self { identity: Some(identity), ..self.clone() }
     }
 
+    /// For a long job. A folder's errors seldom pass, and one that hangs is waited for anyway.
+    pub(crate) fn patient(self) -> Self {
+        Self { is_patient: self.folder.is_none(), ..self }
+    }
+
+    pub(crate) fn keeps_versions(&self) -> bool {
+        self.keeps_versions.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn requires(&self, identity: &str) -> bool {
         self.identity.as_deref() == Some(identity)
     }
 
     pub(crate) async fn get(&self, name: &str) -> anyhow::Result<Option<Bytes>> {
-        match self.watch(name, async { self.store.get(&name.into()).await?.bytes().await }).await {
-            Ok(bytes) => Ok(Some(bytes)),
-            Err(Error::NotFound { .. }) => Ok(None),
-            Err(error) => Err(self.failure("read", name, &error)),
-        }
+        let get = || async move { self.store.get(&name.into()).await?.bytes().await };
+        self.look("read", name, get).await
+    }
+
+    /// `None` if there is no such object.
+    async fn look<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        verb: &str,
+        name: &str,
+        request: impl Fn() -> F,
+    ) -> anyhow::Result<Option<T>> {
+        let step = || async {
+            match self.watch(name, request()).await {
+                Err(Error::NotFound { .. }) => Ok(Ok(None)),
+                // Refusals of the key have kinds of their own, and do not pass.
+                Err(error @ Error::Generic { .. }) => Err(self.failure(verb, name, &error)),
+                answer => Ok(answer.map(Some).map_err(|error| self.failure(verb, name, &error))),
+            }
+        };
+        patiently(|| self.is_patient, step).await?
     }
 
     /// Returns false if `mode` forbids replacing the object that is there.
@@ -165,7 +207,12 @@ impl Location {
         let written =
             self.watch(name, write).await.map_err(|late| self.failure("write", name, &late))?;
         let is_new = match written {
-            Ok(_) => true,
+            Ok(PutResult { version, .. }) => {
+                // That is the name of the only version in a bucket whose versioning is suspended.
+                let is_kept = version.is_some_and(|it| it != "null");
+                self.keeps_versions.store(is_kept, Ordering::Relaxed);
+                true
+            }
             Err(Error::AlreadyExists { .. }) => false,
             Err(error) => return Err(self.failure("write", name, &error)),
         };
@@ -183,8 +230,9 @@ impl Location {
     /// The last parts of the names of the objects and folders that are directly in `folder`.
     pub(crate) async fn list(&self, folder: &str) -> anyhow::Result<Vec<String>> {
         self.check_place().await?;
-        let listed = self.watch(folder, self.store.list_with_delimiter(Some(&folder.into()))).await;
-        let listed = listed.map_err(|error| self.failure("list", folder, &error))?;
+        let list = || async move { self.store.list_with_delimiter(Some(&folder.into())).await };
+        let listed = self.look("list", folder, list).await?;
+        let listed = listed.with_context(|| format!("cannot list {}", self.show(folder)))?;
         // An empty listing would otherwise pass for an archive that has no cut yet.
         self.check_place().await?;
         let paths = listed.objects.iter().map(|it| &it.location).chain(&listed.common_prefixes);
@@ -194,9 +242,9 @@ impl Location {
     /// The last parts of the names of the objects that are in the folder of `name`, and sort after it.
     pub(crate) async fn list_after(&self, name: &str) -> anyhow::Result<Vec<String>> {
         let (folder, _) = name.rsplit_once('/').unwrap_or_default();
-        let listing = self.store.list_with_offset(Some(&folder.into()), &name.into());
-        let listed = self.watch(folder, listing.try_collect::<Vec<_>>()).await;
-        let listed = listed.map_err(|error| self.failure("list", folder, &error))?;
+        let list = || self.store.list_with_offset(Some(&folder.into()), &name.into()).try_collect();
+        let listed: Option<Vec<_>> = self.look("list", folder, list).await?;
+        let listed = listed.with_context(|| format!("cannot list {}", self.show(folder)))?;
         Ok(listed.iter().filter_map(|it| it.location.filename()).map(String::from).collect())
     }
 
@@ -261,11 +309,8 @@ impl Location {
     }
 
     async fn has(&self, name: &str) -> anyhow::Result<bool> {
-        match self.watch(name, self.store.head(&name.into())).await {
-            Ok(_) => Ok(true),
-            Err(Error::NotFound { .. }) => Ok(false),
-            Err(error) => Err(self.failure("read", name, &error)),
-        }
+        let head = || async move { self.store.head(&name.into()).await };
+        Ok(self.look("read", name, head).await?.is_some())
     }
 
     pub(crate) async fn check_place(&self) -> anyhow::Result<()> {
@@ -362,6 +407,33 @@ mod tests {
         .await;
         let refusal = location.put("x", Vec::new(), PutMode::Create).await.unwrap_err();
         assert_eq!(refusal.to_string(), "s3://bucket/ledger/x is not there after its write");
+    }
+
+    #[tokio::test]
+    async fn a_bucket_with_object_lock_takes_writes_and_is_known_to_keep_versions() {
+        let location = served_by(|head| match head.contains("x-amz-checksum-sha256: ") {
+            true => ("200 OK\r\nETag: 1\r\nx-amz-version-id: 7", ""),
+            false => ("400 Bad Request", ""),
+        })
+        .await;
+        assert!(!location.keeps_versions());
+        assert!(location.put("x", Vec::new(), PutMode::Create).await.unwrap());
+        assert!(location.keeps_versions());
+    }
+
+    #[tokio::test]
+    async fn a_patient_read_outlasts_errors_that_the_library_does_not_but_no_refusal_of_its_key() {
+        static TIMEOUTS: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
+        let location = served_by(|head| match head.contains("secret") {
+            true => ("403 Forbidden", ""),
+            false if TIMEOUTS.fetch_add(1, Ordering::Relaxed) < 3 => ("400 Bad Request", ""),
+            false => ("404 Not Found", ""),
+        })
+        .await;
+        assert!(location.get("x").await.is_err());
+        let location = location.patient();
+        assert_eq!(location.get("x").await.unwrap(), None);
+        assert!(location.get("secret").await.is_err());
     }
 
     #[tokio::test]

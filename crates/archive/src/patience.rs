@@ -10,15 +10,15 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 /// Repeats one step of a job that `is_wanted`. The library does not repeat an upload whose connection broke.
-pub async fn patiently(
+pub async fn patiently<T, F: Future<Output = anyhow::Result<T>>>(
     is_wanted: impl Fn() -> bool,
-    step: impl AsyncFn() -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
+    step: impl Fn() -> F,
+) -> anyhow::Result<T> {
     let (until, mut pause) = (Instant::now() + PATIENCE, FIRST_PAUSE);
     loop {
         match step().await {
             Err(error) if Instant::now() < until && is_wanted() => {
-                tracing::warn!(error = format!("{error:#}"), "an upload to the archive is repeated")
+                tracing::warn!(error = format!("{error:#}"), "a request to the archive is repeated")
             }
             outcome => return outcome,
         }

@@ -15,7 +15,7 @@ use twinrun_proto::{Entity, Name, TimelineId, Timestamp};
 
 use crate::fencing::{fence, is_fenced};
 use crate::layout::{Cut, Record};
-use crate::replay::{Deletions, Findings, Reader, Replay, effects_of_damaged_cut};
+use crate::replay::{Deletions, Findings, Reader, Replay, Workplace, effects_of_damaged_cut};
 use crate::timeline::{Timeline, timeline_named, timelines};
 use crate::{Location, choosing, endings, forgotten, leaving, succession};
 
@@ -39,6 +39,7 @@ pub enum Later {
 
 /// A cut that has been chosen.
 pub struct Recovery {
+    place: Workplace,
     runtime: Runtime,
     timeline: Timeline,
     until: Option<Timestamp>,
@@ -68,7 +69,28 @@ impl Recovery {
         let runtime = Runtime::new()?;
         let (timeline, last) = runtime.block_on(choose_timeline(location, timeline))?;
         let target = runtime.block_on(choose_cut(&timeline, &last, until))?;
-        Ok(Self { runtime, timeline, until, ended: None, target, last, successors: Vec::new() })
+        // A wrong address or key has been refused by now.
+        let (timeline, place) = (timeline.patient(), Workplace::scratch()?);
+        Ok(Self {
+            place,
+            runtime,
+            timeline,
+            until,
+            ended: None,
+            target,
+            last,
+            successors: Vec::new(),
+        })
+    }
+
+    /// Has the replay go on from the rows of a standby that has stopped.
+    pub fn with_standby(self, dir: &Path) -> anyhow::Result<Self> {
+        Ok(Self { place: Workplace::of_standby(dir)?, ..self })
+    }
+
+    /// Deletes those rows, which no erasure would reach.
+    pub fn end_standby(mut self) -> anyhow::Result<()> {
+        self.place.clear()
     }
 
     #[must_use]
@@ -90,21 +112,21 @@ impl Recovery {
         &self.target.manifest.cluster
     }
 
-    /// As [`Self::replay`], with the archived history, which the old cluster will go on to expire.
-    pub fn copy(&self, dir: &Path, later: Later) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
-        let (backup, effects) = self.replay(dir, later)?;
-        Ok((self.runtime.block_on(backup.with_history_from(&self.timeline.location))?, effects))
+    /// As `replay`, with the archived history, which the old cluster will go on to expire. `dir`
+    /// is an empty folder for that.
+    pub fn copy(&mut self, dir: &Path, later: Later) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
+        let (backup, effects) = self.replay(later)?;
+        Ok((
+            self.runtime.block_on(backup.with_history_from(&self.timeline.location, dir))?,
+            effects,
+        ))
     }
 
-    /// As [`Self::replay`], and stops the old cluster for good.
-    pub fn replace(
-        &mut self,
-        dir: &Path,
-        later: Later,
-    ) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
+    /// As `replay`, and stops the old cluster for good.
+    pub fn replace(&mut self, later: Later) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
         self.successors = self.runtime.block_on(self.find_successors(later))?;
         // A fence cannot be undone, so an archive that cannot be restored must be refused before it.
-        let (replayed, known) = (self.replay_to_replace(dir, later)?, self.last.number);
+        let (replayed, known) = (self.replay_to_replace(later)?, self.last.number);
         if !self.runtime.block_on(is_fenced(&self.timeline, &self.last))? {
             replayed.0.rehearse_start(RestoreKind::Replacement)?;
         }
@@ -113,18 +135,13 @@ impl Recovery {
             return Ok(replayed);
         }
         drop(replayed);
-        std::fs::read_dir(dir)?.try_for_each(|file| std::fs::remove_file(file?.path()))?;
-        self.replay_to_replace(dir, later)
+        self.replay_to_replace(later)
     }
 
     /// A deletion's handler has run in the old cluster, so it is a [`Rerun`] in the new one. Its cause
     /// alone would not stop the repeats, as only the log has that, and the log may have gaps.
-    fn replay_to_replace(
-        &self,
-        dir: &Path,
-        later: Later,
-    ) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
-        let (mut backup, effects) = self.replay(dir, later)?;
+    fn replay_to_replace(&mut self, later: Later) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
+        let (mut backup, effects) = self.replay(later)?;
         let last_cuts = self.successors.iter().map(|(_, last)| last).chain([&self.last]);
         let issued = effects.iter().map(|it| it.issued);
         let last_effect = match later {
@@ -204,25 +221,32 @@ impl Recovery {
         })
     }
 
-    /// Makes the backup in the empty folder `dir`. With it come the effects that the cut lacks and
+    /// The backup's rows last as long as this does. With it come the effects that the cut lacks and
     /// that may have been sent, oldest first.
-    pub fn replay(&self, dir: &Path, later: Later) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
-        let base = self.target.chain.latest_base.expect("only such a cut is chosen");
-        let mut replay = Replay::load(self.reader(), base)?;
-        replay.advance_to(self.target.number)?;
-        let mut backup = replay.save(dir)?;
-        let deleted = match self.deleted_since(&replay.deletions()?, later) {
-            Err(error) if later == Later::Ignore => {
-                tracing::warn!("entities that were deleted after the cut are back: {error:#}");
-                BTreeSet::new()
-            }
-            deleted => deleted.context(CANNOT_LIST)?,
-        };
+    fn replay(&mut self, later: Later) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
+        let reader = Reader { timeline: &self.timeline, runtime: self.runtime.handle() };
+        self.place.reach(reader, &self.target)?;
+        let (mut backup, mut replay) = self.place.back_up()?;
         let mut known = replay.effects()?;
         known.extend(backup.decided_effects());
-        let findings = match later {
-            Later::Ignore => Findings::default(),
-            Later::List => self.read_later_logs(replay).context(CANNOT_LIST)?,
+        let later_books = self.runtime.block_on(self.later_books(later));
+        let deletions = match &later_books {
+            Ok(books) if !books.is_empty() => replay.deletions()?,
+            _ => Deletions::default(),
+        };
+        let (findings, deleted) = match later {
+            Later::Ignore => {
+                let deleted = later_books.and_then(|it| self.deleted_in(it, replay, &deletions));
+                let deleted = deleted.inspect_err(|error| {
+                    tracing::warn!("entities that were deleted after the cut are back: {error:#}")
+                });
+                (Findings::default(), deleted.unwrap_or_default())
+            }
+            Later::List => {
+                let books = later_books.context(CANNOT_LIST)?;
+                let findings = self.read_later_logs(&mut replay).context(CANNOT_LIST)?;
+                (findings, self.deleted_in(books, replay, &deletions).context(CANNOT_LIST)?)
+            }
         };
         let with_cause = |entity: Entity| (entity.clone(), findings.deletion_cause(&entity));
         backup.deleted_later.extend(deleted.into_iter().map(with_cause));
@@ -234,27 +258,44 @@ impl Recovery {
         Ok((backup, rows))
     }
 
-    /// A deleted entity keeps a row for ever, so the last cuts have them all. It is empty if the target
-    /// is the last cut of all.
-    fn deleted_since(&self, known: &Deletions, later: Later) -> anyhow::Result<BTreeSet<Entity>> {
-        let (successors, mut deleted) =
-            (self.runtime.block_on(self.successors(later))?, BTreeSet::new());
-        let own = (self.last.number != self.target.number).then_some((&self.timeline, &self.last));
-        for (timeline, last) in
-            successors.iter().map(|(timeline, last)| (timeline, last)).chain(own)
-        {
+    /// The last cut of each set of books that has gone on from the target. It is empty if the target is the
+    /// last cut of all.
+    async fn later_books(&self, later: Later) -> anyhow::Result<Vec<(Timeline, Cut)>> {
+        let mut lasts = self.successors(later).await?;
+        if self.last.number != self.target.number {
+            lasts.push((self.timeline.clone(), self.last.clone()));
+        }
+        let mut books = Vec::new();
+        for (timeline, last) in lasts {
             let after = if timeline.id == self.timeline.id { self.target.number } else { 0 };
-            for cut in self.runtime.block_on(ends_of_books(timeline, after, last))? {
-                let Some(base) = cut.chain.latest_base else { continue };
-                let mut replay = Replay::load(Reader { timeline, ..self.reader() }, base)?;
-                replay.advance_to(cut.number)?;
-                deleted.extend(replay.deletions()?.beyond(known));
-            }
+            let ends = ends_of_books(&timeline, after, &last).await?;
+            books.extend(ends.into_iter().map(|cut| (timeline.clone(), cut)));
+        }
+        Ok(books)
+    }
+
+    /// A deleted entity keeps a row for ever, so those cuts have them all. `own` is the target's replay,
+    /// which spares a promotion the load of a base.
+    fn deleted_in(
+        &self,
+        books: Vec<(Timeline, Cut)>,
+        own: Replay,
+        known: &Deletions,
+    ) -> anyhow::Result<BTreeSet<Entity>> {
+        let (mut own, mut deleted) = (Some(own), BTreeSet::new());
+        for (timeline, cut) in &books {
+            let Some(base) = cut.chain.latest_base else { continue };
+            let mut replay = match own.take_if(|it| it.is_on_the_way_to(timeline.id, cut)) {
+                Some(own) => own,
+                None => Replay::load(Reader { timeline, ..self.reader() }, base)?,
+            };
+            replay.advance_to(cut.number)?;
+            deleted.extend(replay.deletions()?.beyond(known));
         }
         Ok(deleted)
     }
 
-    fn read_later_logs(&self, replay: Replay) -> anyhow::Result<Findings> {
+    fn read_later_logs(&self, replay: &mut Replay) -> anyhow::Result<Findings> {
         self.runtime.block_on(leaving::check_not_left(&self.timeline, &self.last))?;
         let mut own = Findings::default();
         let end =
@@ -314,12 +355,12 @@ impl Recovery {
     }
 
     fn reader(&self) -> Reader<'_> {
-        Reader { timeline: &self.timeline, runtime: &self.runtime }
+        Reader { timeline: &self.timeline, runtime: self.runtime.handle() }
     }
 }
 
 /// With its last cut. It never guesses, as the newest timeline may be that of a staging copy.
-async fn choose_timeline(
+pub async fn choose_timeline(
     location: Location,
     wanted: Option<&str>,
 ) -> anyhow::Result<(Timeline, Cut)> {
@@ -365,7 +406,7 @@ async fn ends_of_books(timeline: &Timeline, after: u64, last: &Cut) -> anyhow::R
     Ok(ends)
 }
 
-async fn choose_cut(
+pub async fn choose_cut(
     timeline: &Timeline,
     last: &Cut,
     until: Option<Timestamp>,

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
-use twinrun_proto::ShardId;
 
 use crate::layout::{Base, BaseId, BasePart, Record, record_name};
 use crate::timeline::{Flaw, Timeline};
@@ -39,10 +38,10 @@ impl Scrub {
     }
 
     async fn pass(&self) -> Result<(), String> {
-        let Base { heads } = self.read(self.base.manifest_name()).await?;
-        for shard in (0..heads.len() as u16).map(ShardId) {
+        let base: Base = self.read(self.base.manifest_name()).await?;
+        for parts in base.parts(self.base) {
             let mut number = 0;
-            while !self.read::<BasePart>(self.base.part_name(shard, number)).await?.is_last {
+            while !self.read::<BasePart>(parts.name(number)).await?.is_last {
                 number += 1;
             }
         }
@@ -50,7 +49,7 @@ impl Scrub {
         for number in self.base.after_cut..=last {
             let Record::Cut(cut) = self.read(record_name(number)).await? else { break };
             for (shard, part) in cut.manifest.shards().zip(&cut.parts) {
-                let in_base = heads.get(usize::from(shard.0)).map_or(0, |head| head.index());
+                let in_base = base.heads.get(usize::from(shard.0)).map_or(0, |head| head.index());
                 for segment in part.segments.iter().filter(|it| it.last.index > in_base) {
                     self.read::<()>(segment.name(shard)).await?;
                 }

@@ -50,6 +50,12 @@ impl Timeline {
         }
     }
 
+    /// The same timeline, whose reads outlast a passing error.
+    #[must_use]
+    pub fn patient(self) -> Self {
+        Self { location: self.location.patient(), ..self }
+    }
+
     /// Whether it is bound to the archive that this cut was written to.
     pub fn is_archive_of(&self, cut: CutMark) -> bool {
         self.location.requires(&self.path(&identity_name(cut.archive_id)))

@@ -6,6 +6,7 @@
 //! | `archived_history` | Adds the history that has moved to the archive. |
 //! | `copied_disks` | Finds out whether the disks that a cut was taken from were copied at one instant. |
 //! | `shard_file` | The folder's format. |
+//! | `stores` | Holds a replay's rows without writing them out. |
 //! | `restore`, `rehearsal` | Fills a keeper's data directory, and finds out whether it would start. |
 //! | `export` | Writes JSON Lines. |
 //!
@@ -18,6 +19,7 @@ mod pace;
 mod rehearsal;
 mod restore;
 mod shard_file;
+mod stores;
 mod take;
 mod window;
 
@@ -25,20 +27,26 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use rayon::prelude::*;
 use serde::Serialize;
 use twinrun_client::admin::rfc3339;
 use twinrun_cut::damage;
-use twinrun_keeper::image::{Content, EffectRow};
+use twinrun_keeper::image::{Content, EffectRow, Head};
+use twinrun_proto::disk::Store;
+use twinrun_proto::fault::Faults;
+use twinrun_proto::view::Shape;
 use twinrun_proto::{Entity, Name, ShardId};
+use twinrun_shard::ShardState;
 
 pub use self::archived_history::{LostSpan, SpanSource};
 pub use self::export::export_types;
 pub use self::restore::{Keeper, wait_while};
 use self::shard_file::Reader;
 pub use self::shard_file::{RowSink, Writer};
-pub use self::take::{ArchivedHistory, Source, copy, take};
+use self::stores::Stores;
+pub use self::stores::{Scope, open_store};
+pub use self::take::{ArchivedHistory, Source, copy, copy_shards, take};
 pub use twinrun_cut::cut::{Cut, Inconsistent};
 pub use twinrun_cut::extent::Extent;
 pub use twinrun_cut::manifest::Manifest;
@@ -46,7 +54,8 @@ pub use twinrun_cut::survey::Survey;
 
 /// A backup that has been verified.
 pub struct Backup {
-    dir: PathBuf,
+    rows: Rows,
+    scope: Scope,
     manifest: Manifest,
     cut: Cut,
     archived_spans: u64,
@@ -59,6 +68,11 @@ pub struct Backup {
     pub deleted_later: BTreeMap<Entity, Option<Name>>,
 }
 
+enum Rows {
+    Files(PathBuf),
+    Stores(Stores),
+}
+
 /// What a backup holds.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Summary {
@@ -67,11 +81,14 @@ pub struct Summary {
     pub taken: String,
     pub shards: u16,
     pub entities: u64,
-    pub ids: u64,
+    /// A standby's promotion does not count them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ids: Option<u64>,
     pub sends_in_flight: u64,
     pub timers: u64,
     pub effects: u64,
-    pub bytes: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bytes: Option<u64>,
     /// How many spans of history it names and does not hold.
     pub spans_only_in_archive: u64,
 }
@@ -98,13 +115,21 @@ impl Backup {
             survey(shard).map_err(|error| damage::as_damage(error, damaged))
         });
         let cut = Cut::check(surveys.collect::<Result<_, _>>()?)?;
-        Ok(Self::new(dir, manifest, cut, archived_spans.into_inner()))
+        Ok(Self::new(Rows::Files(dir.into()), manifest, cut, archived_spans.into_inner()))
     }
 
-    fn new(dir: &Path, manifest: Manifest, cut: Cut, archived_spans: u64) -> Self {
+    /// For rows that have been written anew.
+    fn verified_again(self, dir: &Path) -> anyhow::Result<Self> {
+        let Self { rows, scope, manifest, cut, archived_spans, .. } =
+            Self::verify(dir, self.manifest)?;
+        Ok(Self { rows, scope, manifest, cut, archived_spans, ..self })
+    }
+
+    fn new(rows: Rows, manifest: Manifest, cut: Cut, archived_spans: u64) -> Self {
         let (later, knows_all_later_effects, deleted_later) = Default::default();
         Self {
-            dir: dir.into(),
+            rows,
+            scope: Scope::All,
             manifest,
             cut,
             archived_spans,
@@ -121,14 +146,19 @@ impl Backup {
     }
 
     /// Adds the archived history that it only names, from after the last span that is lost.
-    pub async fn with_history_from(mut self, source: &impl SpanSource) -> anyhow::Result<Self> {
+    /// For that, a replay's rows are written into the empty folder `dir`.
+    pub async fn with_history_from(
+        self,
+        source: &impl SpanSource,
+        dir: &Path,
+    ) -> anyhow::Result<Self> {
         if self.archived_spans == 0 {
             return Ok(self);
         }
-        let deleted = self.deleted_later.keys().cloned().collect();
-        archived_history::add(source, deleted, &self.dir, &mut self.manifest, true).await?;
-        let Self { manifest, cut, archived_spans, .. } = Self::verify(&self.dir, self.manifest)?;
-        Ok(Self { manifest, cut, archived_spans, ..self })
+        let mut backup = self.into_files(dir)?;
+        let deleted = backup.deleted_later.keys().cloned().collect();
+        archived_history::add(source, deleted, dir, &mut backup.manifest, true).await?;
+        backup.verified_again(dir)
     }
 
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
@@ -142,17 +172,18 @@ impl Backup {
     pub fn summary(&self) -> Summary {
         let Manifest { cluster, history, taken, slots, .. } = &self.manifest;
         let total = |count: fn(&Survey) -> u64| self.cut.surveys().iter().map(count).sum();
+        let is_counted = self.scope == Scope::All;
         let mut summary = Summary {
             cluster: cluster.clone(),
             history: history.map(|it| it.to_string()),
             taken: rfc3339(*taken),
             shards: slots.count(),
             entities: self.cut.entities(),
-            ids: total(|survey| survey.held().ids),
+            ids: is_counted.then(|| total(|survey| survey.held().ids)),
             sends_in_flight: self.cut.sends_in_flight(),
             timers: self.cut.stored_timers(),
             effects: total(|survey| survey.held().effects.len() as u64),
-            bytes: total(|survey| survey.bytes),
+            bytes: is_counted.then(|| total(|survey| survey.bytes)),
             spans_only_in_archive: self.archived_spans,
         };
         for issued in self.issued_by_parts() {
@@ -179,7 +210,13 @@ impl Backup {
     }
 
     fn read_shard(&self, shard: ShardId) -> anyhow::Result<Reader> {
-        read_shard(&self.dir, &self.manifest, shard)
+        let Rows::Files(dir) = &self.rows else { bail!("its rows have not been written out") };
+        read_shard(dir, &self.manifest, shard)
+    }
+
+    fn state_of(&self, shard: ShardId, store: Box<dyn Store>, head: Head) -> ShardState {
+        let shape = Shape { copies: self.manifest.copies, shards: self.manifest.slots.roots() };
+        ShardState::new(shard, shape, store, head, Faults::new(0))
     }
 }
 

@@ -4,20 +4,21 @@ use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use twinrun_keeper::image::{apply, parse};
 use twinrun_proto::disk::{LogId, LogWrite};
-use twinrun_proto::fault::Faults;
 use twinrun_proto::timeline::RestoreKind;
-use twinrun_proto::view::Shape;
 use twinrun_proto::{ShardId, limits};
-use twinrun_shard::ShardState;
 use twinrun_storage::Storage;
 
-use crate::Backup;
+use crate::{Backup, Rows, open_store};
 
 impl Backup {
     /// Fails unless every shard can replicate and apply the log that a restore gives it.
     pub fn rehearse_start(&self, kind: RestoreKind) -> anyhow::Result<()> {
         let scratch = twinrun_files::Scratch::new()?;
-        let storage = Storage::open(scratch.path(), Default::default())?;
+        // It takes no checkpoint, so a replay's stores stay as they are.
+        let storage = match &self.rows {
+            Rows::Files(_) => Storage::open(scratch.path(), Default::default())?,
+            Rows::Stores(stores) => stores.open()?,
+        };
         Vec::from_iter(self.manifest.shards()).into_par_iter().try_for_each(|shard| {
             let started = self.rehearse_shard(&storage, shard, kind);
             started
@@ -32,10 +33,11 @@ impl Backup {
         kind: RestoreKind,
     ) -> anyhow::Result<()> {
         let mut disk = storage.lane(|| {});
-        let (store, head) = self.fill_store(&mut disk, shard)?;
-        let shape = Shape { copies: self.manifest.copies, shards: self.manifest.slots.roots() };
-        let mut state = ShardState::new(shard, shape, store, head, Faults::new(0))
-            .begun_from(self.beginning(kind));
+        let (store, head) = match self.rows {
+            Rows::Files(_) => self.fill_store(&mut disk, shard)?,
+            Rows::Stores(_) => open_store(&mut disk, shard)?,
+        };
+        let mut state = self.state_of(shard, store, head).begun_from(self.beginning(kind));
         for write in self.first_log(shard, &head, kind) {
             let LogWrite::Append(entries) = write else { continue };
             for entry in &entries {

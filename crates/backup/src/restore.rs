@@ -29,7 +29,7 @@ use twinrun_proto::{Entity, Name, Seal, ShardId};
 use twinrun_server::DataDir;
 use twinrun_storage::Storage;
 
-use crate::Backup;
+use crate::{Backup, Rows};
 
 const POLL: Duration = Duration::from_millis(2);
 
@@ -74,14 +74,20 @@ impl Backup {
         twinrun_server::note_restore(&mut view, identity.id());
         let is_held = |shard: &ShardId| view.placement[shard].is_held_by(identity.id());
         let held: Vec<ShardId> = self.manifest.shards().filter(is_held).collect();
-        held.into_par_iter().try_for_each(|shard| {
+        held.par_iter().try_for_each(|&shard| {
             let mut disk = storage.lane(|| {});
-            let (_, head) = self.fill_store(&mut disk, shard)?;
+            let head = match self.rows {
+                Rows::Files(_) => self.fill_store(&mut disk, shard)?.1,
+                Rows::Stores(_) => self.cut.surveys()[usize::from(shard.0)].head,
+            };
             let log = self.first_log(shard, &head, kind);
             let ticket = disk.write(log.into_iter().map(|write| (shard, write)).collect());
             wait_while(&disk, || disk.synced() < ticket)
         })?;
         drop(storage);
+        if let Rows::Stores(stores) = &self.rows {
+            stores.give(path, &held)?;
+        }
 
         data_dir.enter(identity, &view)?;
         data_dir.finish_restore()

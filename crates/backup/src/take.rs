@@ -9,7 +9,8 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, bail, ensure};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, sleep_until};
 use twinrun_client::admin::wall_clock;
 use twinrun_client::calls::Destination;
@@ -27,12 +28,14 @@ use crate::copied_disks::{self, Torn};
 use crate::pace::Pace;
 use crate::shard_file::{RowSink, Writer};
 use crate::window::Window;
-use crate::{Backup, archived_history};
+use crate::{Backup, Rows, archived_history};
 
 const ATTEMPTS: u32 = 8;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A keeper gives up a cut after 10 seconds without a question about it.
 const KEEP_OPEN_EVERY: Duration = Duration::from_secs(2);
+/// Each waits for its own uploads, so fewer would not fill a link.
+const SHARDS_AT_A_TIME: usize = 4;
 const AUDIT_TIME: Duration = Duration::from_secs(5);
 
 /// The cluster to back up.
@@ -122,7 +125,7 @@ async fn attempt(source: &Source, dir: &Path, history: ArchivedHistory) -> anyho
                 .await?;
             Backup::verify(dir, manifest)?
         }
-        archived_spans => Backup::new(dir, manifest, cut, archived_spans),
+        archived_spans => Backup::new(Rows::Files(dir.into()), manifest, cut, archived_spans),
     };
     if let Some(opened) = source.copies_opened {
         backup.check_copied_at_once(opened)?;
@@ -156,23 +159,31 @@ pub async fn copy<S: RowSink>(
     open: impl Fn(ShardId, &Head) -> anyhow::Result<S>,
 ) -> anyhow::Result<(Manifest, Cut)> {
     let extent = Extent::find(&source.client).await?;
-    let shards = || extent.shards();
-    let terms = try_join_all(shards().map(|shard| catch_up(&source.client, shard))).await?;
-    let (cut, taken) = (CutId(source.client.draw()), wall_clock());
-    let find = |(shard, term)| async move {
-        let found = Part::find(&source.client, cut, shard, term).await;
-        found.map_err(|error| not_in_cut(shard, error))
-    };
-    let parts = try_join_all(shards().zip(terms).map(find)).await?;
-
-    let pace = Pace::new(source.bytes_per_second);
-    let window = Window::default();
+    let (parts, taken) = Part::find_all(&source.client, &Vec::from_iter(extent.shards())).await?;
+    let (pace, window) = (Pace::new(source.bytes_per_second), Window::default());
     let copy = async |part: &Part| {
-        let keeper = extent.view.name_of(part.keeper);
-        let copied = part.copy(open(part.shard, &part.head)?, &extent, (&pace, &window)).await;
-        copied.with_context(|| format!("cannot copy shard {} from {keeper}", part.shard))
+        part.copy(open(part.shard, &part.head)?, &extent, (&pace, &window)).await
     };
     extent.check(&source.cluster, try_join_all(parts.iter().map(copy)).await?, taken)
+}
+
+/// As [`copy`], for shards that need not fit together. It copies a few at a time, and gives each to
+/// `on_copied` as it ends, so a failure costs only those that are under way.
+pub async fn copy_shards<S: RowSink>(
+    source: &Source,
+    extent: &Extent,
+    shards: &[ShardId],
+    open: impl Fn(ShardId) -> S,
+    on_copied: impl AsyncFn(Survey) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let (parts, _) = Part::find_all(&source.client, shards).await?;
+    let (pace, window) = (Pace::new(source.bytes_per_second), Window::default());
+    let turns = Semaphore::new(SHARDS_AT_A_TIME);
+    let copy = async |part: &Part| {
+        let _turn = part.keep_open_during(turns.acquire()).await??;
+        on_copied(part.copy(open(part.shard), extent, (&pace, &window)).await?).await
+    };
+    join_all(parts.iter().map(copy)).await.into_iter().collect()
 }
 
 /// One shard's part of a cut, and the keeper that holds it.
@@ -185,6 +196,19 @@ struct Part<'a> {
 }
 
 impl<'a> Part<'a> {
+    /// Takes a cut, and gives its time too.
+    async fn find_all(
+        client: &'a Client,
+        shards: &[ShardId],
+    ) -> anyhow::Result<(Vec<Self>, Timestamp)> {
+        let terms = try_join_all(shards.iter().map(|shard| catch_up(client, *shard))).await?;
+        let (cut, taken) = (CutId(client.draw()), wall_clock());
+        let find = |(&shard, term)| async move {
+            Self::find(client, cut, shard, term).await.map_err(|error| not_in_cut(shard, error))
+        };
+        Ok((try_join_all(shards.iter().zip(terms).map(find)).await?, taken))
+    }
+
     async fn find(
         client: &'a Client,
         cut: CutId,
@@ -200,6 +224,17 @@ impl<'a> Part<'a> {
     }
 
     async fn copy(
+        &self,
+        writer: impl RowSink,
+        extent: &Extent,
+        limits: (&Pace, &Window),
+    ) -> anyhow::Result<Survey> {
+        let (shard, keeper) = (self.shard, extent.view.name_of(self.keeper));
+        let copied = self.copy_rows(writer, extent, limits).await;
+        copied.with_context(|| format!("cannot copy shard {shard} from {keeper}"))
+    }
+
+    async fn copy_rows(
         &self,
         mut writer: impl RowSink,
         extent: &Extent,

@@ -16,7 +16,7 @@ use twinrun_shard::rows::{BookKind, Hold, OrderedRow, Outbound, Outstanding, Tim
 pub use twinrun_shard::sends::first_position;
 pub use twinrun_shard::{Head, Sum};
 
-pub use crate::replica::{apply, parse, read_stored_head};
+pub use crate::replica::{Purge, apply, parse, read_stored_head};
 pub use crate::restored_log::restored_log;
 
 /// A row, decoded.

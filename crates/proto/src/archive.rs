@@ -71,6 +71,18 @@ pub struct Archived {
     pub is_base_late: bool,
     /// A shard has logged it. While one shard is down, nothing else tells an idle one that cuts still come.
     pub cut: Option<CutMark>,
+    pub size: RestoreSize,
+    /// Whether the bucket keeps what is deleted from it.
+    pub keeps_versions: bool,
+}
+
+/// What a restore of one cut must read, which is what its time depends on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreSize {
+    pub base_bytes: u64,
+    pub log_bytes: u64,
+    /// The next base is begun once the log has passed this.
+    pub next_base_at_log_bytes: u64,
 }
 
 impl Archived {
@@ -89,6 +101,8 @@ pub struct Restorable {
     pub to: Timestamp,
     /// By the replica's monotonic clock, as all wall clocks may since have been set back.
     pub known_for: Duration,
+    pub size: RestoreSize,
+    pub keeps_versions: bool,
 }
 
 /// Names one cut of one archive.

@@ -20,6 +20,7 @@ mod memory;
 mod spares;
 mod store;
 mod threads;
+mod transplant;
 mod volume;
 
 use std::fs::File;
@@ -41,6 +42,7 @@ use crate::log::Log;
 pub use crate::store::vain_reads;
 use crate::store::{Checkpoints, Stores};
 pub use crate::threads::give_way;
+pub use crate::transplant::{Transplant, transplant};
 use crate::volume::Volume;
 
 /// Why a data directory could not be opened. Damaged content is never a reason.

@@ -8,7 +8,7 @@ use twinrun_backup::{ArchivedHistory, Backup, Source, Summary};
 use twinrun_net::cluster_named_in;
 use twinrun_proto::{Name, Timestamp};
 
-use crate::remote::{Output, Target, fields, remark};
+use crate::remote::{Output, Target, fields, or_blank, remark};
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
@@ -145,11 +145,11 @@ pub fn describe(summary: &Summary) -> String {
         ("taken", summary.taken.clone()),
         ("shards", summary.shards.to_string()),
         ("entities", summary.entities.to_string()),
-        ("IDs", summary.ids.to_string()),
+        ("IDs", or_blank(&summary.ids)),
         ("sends", format!("{} in flight", summary.sends_in_flight)),
         ("timers", summary.timers.to_string()),
         ("effects", summary.effects.to_string()),
-        ("bytes", summary.bytes.to_string()),
+        ("bytes", or_blank(&summary.bytes)),
     ]);
     match summary.spans_only_in_archive {
         0 => held,

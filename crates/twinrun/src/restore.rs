@@ -1,5 +1,7 @@
 //! `twinrun restore`, from a backup or an archive.
 
+mod follow;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -25,7 +27,7 @@ pub struct Args {
     #[command(flatten)]
     kind: KindFlags,
     /// Make a whole cluster in this new folder, for `twinrun dev --dir`
-    #[arg(long, conflicts_with = "NewKeeper", required_unless_present = "NewKeeper")]
+    #[arg(long, conflicts_with = "NewKeeper", required_unless_present_any = ["NewKeeper", "follow"])]
     dir: Option<PathBuf>,
     /// How many keepers that cluster has, each with every shard [default: 3]
     #[arg(long, value_name = "3|5", requires = "dir", value_parser = crate::init::replica_count)]
@@ -47,6 +49,10 @@ struct KindFlags {
     /// The old cluster may go on. Effects get new keys, so that no service takes them for that cluster's
     #[arg(long)]
     copy: bool,
+    /// Be a warm standby: apply the archive's cuts as they come, in the folder of `--standby`, until stopped
+    #[arg(long, requires = "standby")]
+    #[arg(conflicts_with_all = ["dir", "replicas", "NewKeeper", "until", "ended", "ignore_later"])]
+    follow: bool,
 }
 
 #[derive(clap::Args)]
@@ -81,6 +87,9 @@ struct Point {
     /// can send them again
     #[arg(long, requires = "until")]
     ignore_later: bool,
+    /// A warm standby's folder. A restore goes on from its rows, and `--replaces` then deletes them
+    #[arg(long, value_name = "DIR")]
+    standby: Option<PathBuf>,
 }
 
 #[derive(Serialize)]
@@ -123,6 +132,10 @@ pub fn run(
 ) -> anyhow::Result<()> {
     twinrun_net::logging::init();
     twinrun_net::allow_many_sockets()?;
+    if let Some(dir) = point.standby.as_deref().filter(|_| kind.follow) {
+        ensure!(is_archive(&source), "{} is not an archive, or has yet to begin", source.display());
+        return follow::run(&source.to_string_lossy(), point.timeline.as_deref(), dir, output);
+    }
     let kind = if kind.copy { RestoreKind::Copy } else { RestoreKind::Replacement };
     let keeper = keeper.map(NewKeeper::load).transpose()?;
     dir.as_deref().map(check_new).transpose()?;
@@ -131,9 +144,12 @@ pub fn run(
         .chain(keeper.as_ref().map(|it| &it.data_dir))
         .try_for_each(|it| check_writable(it))?;
     let scratch;
-    let (backup, later_effects) = if is_archive(&source) {
+    let mut recovery = is_archive(&source).then(|| point.plan(&source)).transpose()?;
+    let (backup, later_effects) = if let Some(recovery) = &mut recovery {
         scratch = twinrun_files::Scratch::new()?;
-        point.replay(&source, (kind, keeper.as_ref()), scratch.path())?
+        // A fence cannot be undone, so a mistake in the flags must be found before it.
+        keeper.iter().try_for_each(|it| it.check_fit(recovery.cluster()))?;
+        point.replay(recovery, kind, scratch.path())?
     } else {
         ensure!(point == Point::default(), "{} is not an archive", source.display());
         (Backup::open(&source)?, None)
@@ -154,24 +170,27 @@ pub fn run(
         later_deletions: backup.deleted_later.into_keys().collect(),
     };
     report.advise(kind, point.ended);
-    output.show(&report, || report.describe())
+    output.show(&report, || report.describe())?;
+    recovery.filter(|_| kind == RestoreKind::Replacement).map_or(Ok(()), Recovery::end_standby)
 }
 
 impl Point {
-    fn replay(
-        &self,
-        archive: &Path,
-        (kind, keeper): (RestoreKind, Option<&Keeper>),
-        scratch: &Path,
-    ) -> anyhow::Result<(Backup, Option<Vec<LaterEffect>>)> {
-        let mut recovery =
+    fn plan(&self, archive: &Path) -> anyhow::Result<Recovery> {
+        let recovery =
             Recovery::plan(&archive.to_string_lossy(), self.timeline.as_deref(), self.until)?
                 .of_cluster_that_ended(self.ended);
-        // A fence cannot be undone, so a mistake in the flags must be found before it.
-        keeper.map(|it| it.check_fit(recovery.cluster())).transpose()?;
+        self.standby.iter().try_fold(recovery, |recovery, dir| recovery.with_standby(dir))
+    }
+
+    fn replay(
+        &self,
+        recovery: &mut Recovery,
+        kind: RestoreKind,
+        scratch: &Path,
+    ) -> anyhow::Result<(Backup, Option<Vec<LaterEffect>>)> {
         let later = if self.ignore_later { Later::Ignore } else { Later::List };
         let (backup, rows) = match kind {
-            RestoreKind::Replacement => recovery.replace(scratch, later)?,
+            RestoreKind::Replacement => recovery.replace(later)?,
             RestoreKind::Copy => recovery.copy(scratch, later)?,
         };
         let reports = rows.into_iter().map(LaterEffect::from);

@@ -31,5 +31,5 @@ That is 14 restarts each, of the dev profile on a busy host, so a cost of under 
 - Each shard is judged by itself. Copies of a running cluster's disks pass in a shard that has logged nothing since.
 - A rollback to after the last cut passes, and so do copies that are given a copy of the archive.
 - Replaced keepers have no cold start if one of their processes never ended.
-- Restored disks that are rolled back to before their first start draw a new timeline, which has no cut to lack. A founding is no cold start, so a cure needs a check of its own, before the timeline is drawn.
+- Restored disks that are rolled back to before their first start needed [a check of their own](restored-disks-begin-twice.md).
 - One keeper's `--archive` makes a full stop wait for an archive that has not begun. Nothing tells such disks from those that were rolled back to before it began.

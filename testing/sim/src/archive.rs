@@ -28,6 +28,7 @@ pub(crate) struct Archive {
     is_down: bool,
     /// What the last archiver to add a cut has told the shards.
     pub announced: Archived,
+    pub standby: Option<crate::standby::Site>,
 }
 
 impl Archive {

@@ -268,6 +268,7 @@ impl Cluster {
         if let Some(keeper) = self.keepers.get_mut(index).or(twin) {
             keeper.handle(world, &self.plan, to, mail);
             self.check_handed_claims();
+            self.tend_standby();
         } else if let Some(worker) = self.workers.get_mut(index - self.plan.keepers) {
             worker.handle(world, &mut self.outside, mail);
             self.relay_outside_calls();

@@ -63,6 +63,7 @@ mod sizes;
 mod splits;
 #[cfg(test)]
 mod staged;
+mod standby;
 mod tariffs;
 mod tickets;
 #[cfg(test)]

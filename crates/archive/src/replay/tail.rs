@@ -28,8 +28,7 @@ pub fn effects_of_damaged_cut(reader: Reader, last: &Cut) -> anyhow::Result<Find
             if !replay.shards.iter().any(|parent| parent.charters.contains_key(&id)) {
                 break;
             }
-            let child = replay.start_child(id)?;
-            replay.shards.push(child);
+            replay.start_child(id)?;
         }
         let after = last.part(id).map_or(0, |part| part.head.index());
         replay.shards[usize::from(id.0)].replay_listed_log(reader, after, &mut effects)?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use twinrun_proto::admin::{LaneStatus, ReplicaRole, ShardStatus};
-use twinrun_proto::archive::{ArchiveWait, CUT_ALLOWANCE};
+use twinrun_proto::archive::{ArchiveWait, CUT_ALLOWANCE, RestoreSize};
 use twinrun_proto::view::View;
 
 use super::{rfc3339, wall_clock};
@@ -16,11 +16,18 @@ const LATE_AFTER: Duration = CUT_ALLOWANCE.saturating_mul(2);
 const LATE_BASE: &str = "the archive's next base is late, so a restore takes longer and nothing \
     expires; the keepers' logs say if it fails, and otherwise raise `--archive-base-rate`";
 
+pub const KEPT_VERSIONS: &str = "the archive's bucket keeps old versions, so what expires there, \
+    deleted entities included, is erased only by a lifecycle rule for noncurrent versions, and not \
+    before any Object Lock on it has ended";
+
 #[derive(Clone, Debug, Serialize)]
 pub struct ArchiveReport {
     /// The time of the last cut that can be restored, if a keeper has heard of one since it started.
     pub restorable_to: Option<String>,
     pub behind_s: Option<u64>,
+    /// Of that cut.
+    pub restore: Option<RestoreSize>,
+    pub keeps_versions: bool,
     #[serde(skip)]
     needs_restore: bool,
     #[serde(skip)]
@@ -38,10 +45,25 @@ impl ArchiveReport {
         view.retention.archive.then(|| Self {
             restorable_to: latest.map(|it| rfc3339(it.to)),
             behind_s: latest.map(|it| it.known_for.max(wall_clock() - it.to).as_secs()),
+            restore: latest.map(|it| it.size),
+            keeps_versions: latest.is_some_and(|it| it.keeps_versions),
             needs_restore: shards.iter().any(|it| it.needs_restore),
             is_base_late: shards.iter().any(|it| it.is_base_late),
             wait: describe_wait(&shards),
         })
+    }
+
+    /// `None` unless a cut can be restored.
+    pub fn describe(&self) -> Option<String> {
+        let (time, size) = self.restorable_to.as_ref().zip(self.restore)?;
+        let [base, log, most] = [size.base_bytes, size.log_bytes, size.next_base_at_log_bytes]
+            .map(|bytes| bytes.div_ceil(1_000_000));
+        let versions =
+            if self.keeps_versions { format!("\nnote: {KEPT_VERSIONS}") } else { "".into() };
+        Some(format!(
+            "archive: can be restored to {time}\na restore reads a base of {base} MB and {log} MB of \
+             log; the next base begins at {most} MB of log{versions}"
+        ))
     }
 
     pub fn warning(&self) -> Option<String> {

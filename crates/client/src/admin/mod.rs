@@ -55,7 +55,7 @@ pub use twinrun_proto::retention::{Retention, RetentionEdit};
 use twinrun_proto::view::{Change, OTHER_SERVICES, Role, ServicePolicy, View};
 use twinrun_proto::{Name, NodeId, ShardId, Timestamp, TokenId};
 
-pub use self::archive::ArchiveReport;
+pub use self::archive::{ArchiveReport, KEPT_VERSIONS};
 pub use self::audit::{AuditCursor, AuditPage, AuditReport};
 pub use self::builds::{BuildList, BuildReport};
 pub use self::census::describe_unreadable;

@@ -110,7 +110,8 @@ impl Replica {
 
     pub(super) fn restorable(&self, now: Moment) -> Option<Restorable> {
         let known_for = now - self.upkeep.restorable_since;
-        self.upkeep.archived.restorable_to.map(|to| Restorable { to, known_for })
+        let Archived { restorable_to, size, keeps_versions, .. } = self.upkeep.archived;
+        restorable_to.map(|to| Restorable { to, known_for, size, keeps_versions })
     }
 
     pub fn note_archived(&mut self, now: Moment, archived: Archived) {

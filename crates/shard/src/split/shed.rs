@@ -97,6 +97,12 @@ impl Tables {
         self.without_shed_rows(rows)
     }
 
+    /// The same, of only these tables.
+    pub fn unchecked_scan_of(&mut self, tables: &[Table]) -> Box<dyn Scan> {
+        let rows = self.store.scan_picked(tables, Arc::new(|_, _, _| true));
+        self.without_shed_rows(rows)
+    }
+
     pub(crate) fn without_shed_rows(&mut self, rows: Box<dyn Scan>) -> Box<dyn Scan> {
         let leave_out = |all, is_shed| Box::new(KeptRows { all, is_shed }) as _;
         self.left_out().fold(rows, leave_out)

@@ -55,9 +55,9 @@ use self::bundle::Footprint;
 use self::fetches::Readers;
 pub use self::fork::load_fork;
 use self::home::Home;
-pub use self::home::Loaded;
 #[cfg(test)]
 pub use self::home::Manifest;
+pub use self::home::{Loaded, folder as store_folder};
 use self::index_cache::IndexCache;
 pub use self::index_cache::vain_reads;
 use self::merger::Mergers;

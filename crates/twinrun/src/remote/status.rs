@@ -35,8 +35,7 @@ fn describe(cluster: &Cluster) -> String {
             waiting.map(|it| [it.keeper.clone(), it.shard.to_string(), it.waits_for.clone()]);
         parts.push(table(["RECOVERING", "SHARD", "WAITS FOR"], rows, ""));
     }
-    let restorable_to = cluster.archive.as_ref().and_then(|it| it.restorable_to.as_ref());
-    parts.extend(restorable_to.map(|time| format!("archive: can be restored to {time}")));
+    parts.extend(cluster.archive.as_ref().and_then(|it| it.describe()));
     let disk = |node: &NodeReport| Some(format!("{}: {}", node.name, node.disk.as_ref()?));
     parts.extend(cluster.nodes.iter().filter_map(disk));
     let days = |node: &NodeReport| Some(format!("{} {}", node.name, node.disk_full_in_days?));

@@ -55,7 +55,9 @@ pub fn pay_across_a_cut_with_parts(site: &Site, archive: &Path, backup: &Path) -
         let cut = Recovery::plan(archive.to_str().unwrap(), None, parse_rfc3339(&until).ok());
         _ = fs::remove_dir_all(backup);
         fs::create_dir(backup).unwrap();
-        cut.unwrap().replay(backup, Later::Ignore).unwrap().0.decided_effects().next().is_some()
+        let mut recovery = cut.unwrap();
+        let (rows, _) = recovery.copy(backup, Later::Ignore).unwrap();
+        rows.into_files(backup).unwrap().decided_effects().next().is_some()
     });
     drop(callers);
     eventually("the bank has paid them all", || site.export().all("effect").is_empty());

@@ -70,7 +70,7 @@ fn assert_serves_nothing(site: &Site) -> String {
     why
 }
 
-fn roll_back_a_withdrawal(dir: &Path, archive: &Path) -> PathBuf {
+pub fn roll_back_a_withdrawal(dir: &Path, archive: &Path) -> PathBuf {
     roll_back_a_withdrawal_under("all", dir, archive)
 }
 
@@ -87,7 +87,7 @@ fn roll_back_a_withdrawal_under(key: &str, dir: &Path, archive: &Path) -> PathBu
     disks
 }
 
-fn stopped_with_funds() -> (TempDir, PathBuf) {
+pub fn stopped_with_funds() -> (TempDir, PathBuf) {
     let (dir, archive, site) = start("24h");
     site.fund("a", 100);
     await_archive(&site);

@@ -25,7 +25,7 @@ fn a_cluster_stops_although_it_wins_every_race_for_the_next_cut() {
     let mut recovery = Recovery::plan(archive.to_str().unwrap(), None, None).unwrap();
     await_archive(&site);
     drop(site);
-    recovery.replace(tempfile::tempdir().unwrap().path(), Later::List).unwrap();
+    recovery.replace(Later::List).unwrap();
 
     // The cluster goes on as if the fence had come too late, and then sees the rest that was written.
     let timeline = sorted_files(&archive).remove(0);

@@ -31,6 +31,7 @@ mod scrub;
 mod scrubbed_history;
 mod site;
 mod splits;
+mod standby;
 mod strained;
 mod successors;
 mod timers;

@@ -112,9 +112,10 @@ fn a_restore_says_what_it_is() {
     let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/migration/release-0.4.tar.gz");
     let fixture = flate2::read::GzDecoder::new(fs::File::open(fixture).unwrap());
     tar::Archive::new(fixture).unpack(&dir).unwrap();
-    for (flags, cause) in
-        [(&[][..], "<--replaces|--copy>"), (&["--replaces", "--copy"], "cannot be used with")]
-    {
+    for (flags, cause) in [
+        (&[][..], "<--replaces|--copy|--follow>"),
+        (&["--replaces", "--copy"], "cannot be used with"),
+    ] {
         let mut words: Vec<&dyn AsRef<std::ffi::OsStr>> =
             vec![&"restore", &backup, &"--dir", &target];
         flags.iter().for_each(|flag| words.push(flag));

@@ -50,10 +50,42 @@ fn expiry_makes_room_before_it_writes() {
     eventually("the first base's rows are deleted", || fs::metadata(&first_rows).is_err());
 }
 
+#[test]
+fn a_base_keeps_its_finished_shards_when_its_keeper_is_killed() {
+    let dir = tempfile::tempdir().unwrap();
+    let [disks, archive, new] = ["old", "archive", "new"].map(|it| dir.path().join(it));
+    let site = Site::start(&disks, |it| it.shards = Some(8));
+    // These cannot be compressed, so each shard takes a while at a megabyte a second.
+    for nth in 0..160 {
+        let noise = String::from_iter((0..2000).map(|_| format!("{:016x}", rand::random::<u64>())));
+        site.invoke(&format!("person/{nth} register"), "k", serde_json::json!(noise));
+    }
+    drop(site);
+    fs::create_dir(&archive).unwrap();
+    let mut site = Site::start(&disks, |options| {
+        archived(&archive, "24h")(options);
+        options.shards = None;
+        options.keeper_args.push("--archive-base-rate=1".into());
+    });
+    let bases = archive.join(site.client.view().history.to_string()).join("bases");
+    let notes = || sorted_files(&bases).into_iter().flat_map(|it| sorted_files(&it.join("copied")));
+    let is_whole = |note: &std::path::PathBuf| !note.to_string_lossy().contains('#');
+    eventually("a shard is copied", || notes().any(|it| is_whole(&it)));
+    let base = notes().next().unwrap().ancestors().nth(2).unwrap().to_owned();
+    for keeper in KEEPERS {
+        site.cluster.restart(keeper).unwrap();
+        site.cluster.wait_until_ready().unwrap();
+    }
+    await_archive(&site);
+    assert!(twinrun_files::exists(&base.join("manifest")).unwrap(), "{:?}", sorted_files(&bases));
+    let report = crate::archive::restore(&archive, &new, &["--copy"]).unwrap();
+    assert_eq!(report["entities"], 160);
+}
+
 /// The base of each upload that this keeper has repeated.
 fn repeated_bases(site: &Site, keeper: &str) -> Vec<String> {
     let log = fs::read_to_string(&site.cluster.manifest().node(keeper).unwrap().log).unwrap();
-    let lines = log.lines().filter(|it| it.contains("an upload to the archive is repeated"));
+    let lines = log.lines().filter(|it| it.contains("a request to the archive is repeated"));
     lines.filter_map(|it| Some(it.split("/bases/").nth(1)?.split('/').next()?.into())).collect()
 }
 

@@ -77,6 +77,9 @@ impl Cluster {
         self.record.coins.leeway = Leeway { longest_delay, has_late_inline_effects: true };
         self.record.coins.are_alone = true;
         self.record.coins.note_rest();
+        if disaster == Disaster::LostSite {
+            self.start_standby();
+        }
         self.work_a_while();
         match disaster {
             Disaster::LostDisks => self.suffer_and_recover(Self::lose_disks)?,

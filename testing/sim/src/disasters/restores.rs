@@ -13,7 +13,7 @@ use crate::archive::TIME_TO_ARCHIVE;
 use crate::audit::unfinished;
 use crate::plan::pick;
 use crate::restores::scratch_folder;
-use crate::{Cluster, Failure, Feature};
+use crate::{Cluster, Failure, Feature, marks};
 
 /// A cut that can be restored, and that has all which was acknowledged by `since`.
 #[derive(Clone, Copy)]
@@ -46,6 +46,7 @@ impl Cluster {
 
     pub(super) fn restore_lost_site(&mut self) -> Result<(), Failure> {
         let point = self.await_point()?;
+        self.let_standby_catch_up();
         self.pay_on();
         let mut flags = Flags { until: self.world.happens(0.5).then_some(point.cut), ended: None };
         // Otherwise it is only cut off from its operator, and runs on after the fence.
@@ -135,11 +136,14 @@ impl Cluster {
     ) -> Result<(), Failure> {
         info!(?flags, "operator: restores from the archive");
         let (location, folder) = (self.outside.archive.location(), scratch_folder());
-        let replayed =
-            Recovery::plan_in(location, Some(&self.founding.history.to_string()), flags.until)
-                .and_then(|plan| {
-                    plan.of_cluster_that_ended(flags.ended).replace(folder.path(), Later::List)
-                });
+        let (timeline, standby) = (self.founding.history.to_string(), self.stop_standby());
+        let replayed = marks::aside(|| {
+            let plan = Recovery::plan_in(location, Some(&timeline), flags.until)?;
+            let plan = standby.iter().try_fold(plan, |plan, it| plan.with_standby(it.path()))?;
+            let mut plan = plan.of_cluster_that_ended(flags.ended);
+            let (backup, later) = plan.replace(Later::List)?;
+            backup.into_files(folder.path()).map(|backup| (backup, later))
+        });
         let (backup, later) = replayed
             .map_err(|why| unfinished(format_args!("{why:#}"), "the archive is not restored"))?;
         if !later.is_empty() {

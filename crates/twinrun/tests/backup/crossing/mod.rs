@@ -26,6 +26,7 @@ use crate::calls::keep_giving;
 use crate::deletion::{ANN, files_with};
 use crate::lost_commits::{accept_the_loss, lose_two_disks};
 use crate::site::{Site, eventually, twinrun};
+use crate::standby::Standby;
 
 const NONE_IN_DOUBT: [&str; 0] = [];
 
@@ -112,6 +113,20 @@ fn a_restore_to_a_time_before_the_old_cluster_did_the_work() {
     drop(old);
     restore(&flight.path("archive"), &flight.path("new"), &["--replaces", "--until", &time])
         .unwrap();
+    flight.land(&flight.start("new", |_| {}));
+}
+
+#[test]
+fn the_promotion_of_a_standby_that_has_followed_a_split() {
+    let (flight, old) = in_flight_with_an_archive();
+    await_archive(&old);
+    let mut standby = Standby::start(&flight.path("archive"), &flight.path("standby"));
+    standby.await_cut_of(&old);
+    let calls = keep_giving(&old, 2);
+    old.halve(0);
+    standby.await_cut_of(&old);
+    drop((old, calls));
+    standby.promote(&flight.path("new"), &["--replaces"]);
     flight.land(&flight.start("new", |_| {}));
 }
 
