@@ -32,8 +32,12 @@ use crate::tables::State;
 pub(crate) fn step(cx: &mut Context, step: IndexStep) -> Result<(), Damaged> {
     match step {
         IndexStep::Lookup(question) => {
-            let listed = question.state(cx.tables)?;
-            cx.output.answer(Answer::Listed(listed));
+            match question.state(cx.tables) {
+                // The entry will be applied again. It goes on now, so that it misses the rows of all its
+                // lookups at once, and is not put off for each.
+                Err(_) if cx.tables.has_missed() => {}
+                listed => cx.output.answer(Answer::Listed(listed?)),
+            }
             Ok(())
         }
         IndexStep::Check(check) => coverage::check(cx, &check),

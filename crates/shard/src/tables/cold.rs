@@ -70,6 +70,11 @@ impl Tables {
             .fold(of_ordered, Result::and)
     }
 
+    /// Whether the entry that is being applied has needed a row that is not in memory.
+    pub(crate) fn has_missed(&self) -> bool {
+        self.missed.as_ref().is_some_and(|it| !it.is_empty())
+    }
+
     /// The error only ends the entry early. [`ShardState::try_apply`](crate::ShardState::try_apply) goes by
     /// what was missed, and shows it to nobody.
     #[inline]

@@ -4,6 +4,7 @@ mod dated_keys;
 mod distant_timers;
 mod erasures;
 mod items;
+mod lookups;
 mod queries;
 mod reach;
 mod released_logs;

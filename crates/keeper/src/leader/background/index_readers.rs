@@ -14,7 +14,7 @@ use crate::asker::Asker;
 use crate::leader::context::Context;
 use crate::leader::questions::put_off;
 
-/// Bounds the memory of their fetches.
+/// For their rows or for loans. It bounds the memory of their fetches, and how many share an entry after a stall.
 const WAITING_MAX: usize = 64;
 /// A lookup is nearly always applied by then. Otherwise the leader reads its rows again.
 const KEPT_FOR: Duration = Duration::from_millis(20);
@@ -44,7 +44,7 @@ impl IndexReaders {
         let waiting_bytes = cx.queues.loans.bytes_of_waiting_readers();
         if !ask.is_bounded() {
             cx.out.reply_admin(asker, AdminAnswer::NotFound("no index has such entries".into()));
-        } else if self.waiting.len() == WAITING_MAX
+        } else if self.waiting.len() + cx.queues.loans.waiting_lookups() >= WAITING_MAX
             || !cx.proposal.questions.has_room_for_large(cx.env, waiting_bytes)
         {
             put_off(asker, cx.out);

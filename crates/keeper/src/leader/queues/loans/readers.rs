@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use twinrun_proto::atomic::loan::ProbeId;
 use twinrun_proto::{Entity, Moment};
-use twinrun_shard::entry::Atomic;
+use twinrun_shard::entry::{Atomic, IndexStep, Item};
 
 use super::lender::Question;
 use super::{Actions, Loans, too_many_waiting};
@@ -78,7 +78,12 @@ impl Loans {
         self.readers.waiting.iter().map(|(_, ((_, bytes), _))| bytes).sum()
     }
 
+    pub fn waiting_lookups(&self) -> usize {
+        self.readers.waiting.iter().filter(|(_, (_, item))| matches!(item, Item::Index(_))).count()
+    }
+
     /// Logs a question once the shard has its parts of every atomic call that is confirmed by now.
+    /// A part writes only the entity that was lent, so a lookup in an index waits only for its own type.
     pub fn ask_after_parts(
         &mut self,
         env: &Env,
@@ -86,7 +91,13 @@ impl Loans {
         proposal: &mut Proposal,
         out: &mut Out,
     ) {
-        let (readers, mut lent) = (&mut self.readers, self.lender.lent().peekable());
+        let only_type = match &item {
+            Item::Index(IndexStep::Lookup(question)) => Some(question.ask.kind.clone()),
+            _ => None,
+        };
+        let matters = |it: &&Entity| only_type.as_ref().is_none_or(|kind| it.kind() == *kind);
+        let (readers, mut lent) =
+            (&mut self.readers, self.lender.lent().filter(matters).peekable());
         if lent.peek().is_none() {
             return proposal.ask(env, asker, item, out);
         } else if readers.waiting.len() >= MOST_WAITING {
