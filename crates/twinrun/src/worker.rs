@@ -1,11 +1,13 @@
 //! `twinrun worker`: the example ledger, as one node.
 
+use std::process::ExitCode;
 use std::time::Duration;
 
-use twinrun_sdk::{Worker, WorkerArgs};
+use clap::Parser;
+use twinrun_sdk::{App, Worker, WorkerArgs};
 use twinrun_specimens::evolving;
 
-#[derive(clap::Args)]
+#[derive(Parser)]
 pub struct Args {
     #[command(flatten)]
     worker: WorkerArgs,
@@ -16,6 +18,9 @@ pub struct Args {
     /// Only one such invocation in K spends that time
     #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     handler_one_in: u64,
+    /// Serve the cards example in place of the ledger, as `twinrun bench --mix cards` needs
+    #[arg(long, conflicts_with_all = ["handler_us", "specimens"])]
+    cards: bool,
     /// Also serve the handlers that test the runtime. Some of them take the worker down.
     #[arg(long, hide = true, requires = "allow_faults")]
     specimens: bool,
@@ -36,8 +41,21 @@ pub fn cost_flag(handler_us: Option<u32>) -> Vec<String> {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cost = Duration::from_micros(args.handler_us.unwrap_or(0).into());
-    let ledger = twinrun_ledger::app_with_cost(cost, args.handler_one_in);
+    serve(twinrun_ledger::app_with_cost(cost, args.handler_one_in), args)
+}
+
+/// For a copy of this program that `twinrun pack` has made. It has the command line of any user's worker,
+/// except under `twinrun chaos`.
+pub fn run_packed(app: App) -> anyhow::Result<ExitCode> {
+    match std::env::args_os().any(|it| it == "--specimens") {
+        true => serve(app, Args::parse()).map(|()| ExitCode::SUCCESS),
+        false => Ok(Worker::new(app).main()),
+    }
+}
+
+fn serve(ledger: App, args: Args) -> anyhow::Result<()> {
     let app = match (args.specimens, args.next_schema) {
+        _ if args.cards => twinrun_cards::app(),
         (false, _) => ledger,
         (true, false) => evolving::add_to::<1>(twinrun_specimens::add_to(ledger)),
         (true, true) => evolving::add_to::<2>(twinrun_specimens::add_to(ledger)),
