@@ -20,8 +20,9 @@ const FORMAT: u32 = 1;
 pub const DEFAULT_COPIES: u8 = 3;
 /// What a founding seal covers, in words.
 pub const FOUNDING: &str = "copies, replicas, shards and the founders' names";
-/// Two leaders for each of three keepers. Each further shard makes every batch smaller.
-const FEWEST_FIRST_SHARDS: usize = 6;
+/// How many shards each founder leads. One thread leads a shard, so fewer would leave its cores idle.
+/// Each further shard makes every batch smaller, and busy shards split if there are cores for more.
+const FIRST_LEADERS: usize = 2;
 const MAX_SHARDS: u16 = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -123,9 +124,8 @@ impl Config {
     }
 
     pub fn founding_view(&self) -> View {
-        // A multiple of the founders, so that each leads equally many.
-        let even = FEWEST_FIRST_SHARDS.next_multiple_of(self.founders.len());
-        self.view_with(SlotMap::unsplit(self.shards.unwrap_or(even as u16)), None)
+        let usual = (FIRST_LEADERS * self.founders.len()).min(MAX_SHARDS.into()) as u16;
+        self.view_with(SlotMap::unsplit(self.shards.unwrap_or(usual)), None)
     }
 
     /// The first view of a cluster that has these shards on its founders.

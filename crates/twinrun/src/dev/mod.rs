@@ -39,7 +39,7 @@ pub struct Args {
     /// How many workers run each handler, fixed at the first start [default: 3]
     #[arg(long, value_name = "2|3", value_parser = clap::value_parser!(u8).range(2..=3))]
     copies: Option<u8>,
-    /// How many shards to start with. They split as the cluster grows [default: 6 or so]
+    /// How many shards to start with. They split as the cluster grows [default: two for each keeper]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
     /// The first of a consecutive range of ports, or 0 to find a free range
