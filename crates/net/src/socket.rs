@@ -109,7 +109,7 @@ impl Socket {
         let _ = self.tcp.shutdown(Shutdown::Write);
     }
 
-    /// The kernel's estimate from the handshakes so far, or zero if it gives none.
+    /// The quickest that the kernel has seen so far, or zero if it does not say.
     #[allow(unsafe_code, reason = "no safe library reads TCP_INFO")]
     pub fn round_trip(&self) -> Duration {
         let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
@@ -126,7 +126,7 @@ impl Socket {
             );
             info
         };
-        Duration::from_micros(info.tcpi_rtt.into())
+        Duration::from_micros(info.tcpi_rtt.min(info.tcpi_min_rtt).into())
     }
 
     fn decrypt(&self, mut records: &[u8], plain: &mut Vec<u8>) -> io::Result<()> {

@@ -17,6 +17,10 @@ impl Throttle {
         Self { interval, full_at: None }
     }
 
+    pub fn set_interval(&mut self, interval: Duration) {
+        self.interval = interval;
+    }
+
     /// When there is next a token, if there is none now.
     pub fn blocked_until(&self, now: Instant) -> Option<Instant> {
         let at = self.full_at?.checked_sub(self.interval * (Self::BURST - 1))?;

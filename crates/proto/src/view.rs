@@ -408,6 +408,12 @@ impl View {
         one != other && self.placement.values().any(|it| it.is_held_by(one) && it.is_held_by(other))
     }
 
+    /// The keepers that share a shard with this one.
+    pub fn partners_of(&self, keeper: NodeId) -> BTreeSet<NodeId> {
+        let shared = self.placement.values().filter(|it| it.is_held_by(keeper));
+        shared.flat_map(Placement::holders).filter(|it| *it != keeper).collect()
+    }
+
     pub fn salt(&self) -> Salt {
         self.beginning.salt().unwrap_or_default()
     }

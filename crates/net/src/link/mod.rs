@@ -45,7 +45,7 @@ pub(crate) struct Link {
     /// Tells the link's task to write.
     pub bell: Notify,
     pub pacer: &'static Pacer,
-    pub longest_gap: OnceLock<Duration>,
+    pub longest_gap: Mutex<Option<Duration>>,
     pub is_shared_fairly: AtomicBool,
     pub ended: SetOnce<LinkError>,
     pub budget: OnceLock<(Budget, Evict)>,

@@ -73,10 +73,9 @@ impl<T> Sender<T> {
         _ = self.0.budget.set((budget.clone(), Arc::new(evict)));
     }
 
-    /// Has the link written at least this often while it is busy, whatever its round trip. Only the
-    /// first call counts, and only before the link has a connection.
+    /// Has the link written at least this often while it is busy, whatever its round trip.
     pub fn limit_gap(&self, longest: Duration) {
-        _ = self.0.longest_gap.set(longest);
+        *self.0.longest_gap.lock() = Some(longest);
     }
 
     /// Lets the messages of one channel pass another's backlog. Channel 0 then goes first, and the

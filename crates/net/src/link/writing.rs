@@ -26,7 +26,7 @@ use crate::socket::Socket;
 pub const QUEUE_BYTES: usize = 2 * FRAME_BYTES;
 /// The bounds on the time between two writes of a busy link. Between them it is the link's idle round
 /// trip, so that waiting for a write never costs much beside the way itself.
-const GAP: (Duration, Duration) = (Duration::from_micros(250), Duration::from_millis(1));
+const GAP: (Duration, Duration) = (Duration::from_micros(250), Duration::from_millis(2));
 /// The most that is encrypted for one write.
 const WRITE_BYTES: usize = 256 << 10;
 /// How much of a backlog is given to the socket at a time. Nothing can pass what waits there.
@@ -55,6 +55,8 @@ pub(crate) struct Writer {
     encrypted: usize,
     records: Vec<u8>,
     sent: usize,
+    /// By the round trip.
+    gap: Duration,
     throttle: Throttle,
 }
 
@@ -129,14 +131,22 @@ pub(crate) fn attend(link: Arc<Link>, socket: Arc<Socket>) -> impl Future<Output
         }
     }
     let gap = socket.round_trip().clamp(GAP.0, GAP.1);
-    let throttle = Throttle::new(link.longest_gap.get().map_or(gap, |longest| gap.min(*longest)));
+    let throttle = Throttle::new(gap);
     let (batch, encrypted, records, sent) = Default::default();
     let backlog = link.is_shared_fairly.load(Ordering::Relaxed).then(|| {
         socket.limit_unsent(PORTION_BYTES);
         Backlog::default()
     });
-    *link.writer.lock() =
-        Some(Writer { socket: socket.clone(), batch, backlog, encrypted, records, sent, throttle });
+    *link.writer.lock() = Some(Writer {
+        socket: socket.clone(),
+        batch,
+        backlog,
+        encrypted,
+        records,
+        sent,
+        gap,
+        throttle,
+    });
     let release = Release(link);
     async move {
         let link = &release.0;
@@ -165,7 +175,7 @@ async fn has_room(socket: &Socket) -> io::Result<()> {
 
 impl Writer {
     fn write(&mut self, link: &Link) -> io::Result<Stop> {
-        let Self { socket, batch, backlog, encrypted, records, sent, throttle } = self;
+        let Self { socket, batch, backlog, encrypted, records, sent, gap, throttle } = self;
         loop {
             while *sent < records.len() {
                 match socket.send(&records[*sent..]) {
@@ -198,6 +208,7 @@ impl Writer {
             }
             if !has_backlog && !link.ended.initialized() {
                 let now = Instant::now();
+                throttle.set_interval(link.longest_gap.lock().map_or(*gap, |it| it.min(*gap)));
                 if let Some(at) = throttle.blocked_until(now) {
                     return Ok(Stop::GapUntil(at));
                 }

@@ -64,6 +64,8 @@ enum KeeperMessage {
     Peer(PeerMessage),
     /// See [`liveness`].
     Keepalive,
+    /// Answers a keepalive, and asks for no answer.
+    Alive,
 }
 
 impl Message for KeeperMessage {}

@@ -18,19 +18,19 @@ use parking_lot::Mutex;
 use twinrun_keeper::Input;
 use twinrun_net::{Connection, DialError, Message, Outbox, Purpose, Retries, Sender, outbox};
 use twinrun_proto::NodeId;
-use twinrun_proto::view::{Role, View};
+use twinrun_proto::view::View;
 use twinrun_proto::worker::{FromWorker, ToWorker};
 
-use super::{KeeperMessage, Network, Party, Source, liveness, seeking};
+use super::{KeeperMessage, Network, Party, Source, seeking};
 
 /// A link that broke is dialled again this many times even with nothing to send. A refusal shows
 /// that the process is gone, which the lanes would otherwise learn only from a timeout.
 const PROBES: u32 = 3;
 /// A link that breaks sooner counts as a failure, or a node that hangs up would be dialled in a loop.
 const SOUND_AFTER: Duration = Duration::from_secs(1);
-/// Five of a transfer's nine hops are between keepers, and those links are few. So together they may be
-/// written this often, which is sooner than other links are.
-const PEER_WRITE_EVERY: Duration = Duration::from_micros(200);
+/// Four of a transfer's nine hops are between keepers that share a shard, and those links are few. So
+/// together they may be written this often, which is sooner than other links are.
+const PARTNER_WRITE_EVERY: Duration = Duration::from_micros(200);
 
 #[derive(Default)]
 pub(super) struct Nodes {
@@ -92,8 +92,22 @@ impl Kind for KeeperMessage {
     }
 
     async fn watch(network: &Network, peer: NodeId, link: Sender<Self>, source: &Source) {
-        liveness::watch(&link, &source.hearing, || network.inboxes.tell_all(&Input::Silent(peer)))
-            .await;
+        let (own, mut views) = (network.node.id(), network.view.clone());
+        let send = |message| _ = link.send(&message);
+        let on_silence = || network.inboxes.tell_all(&Input::Silent(peer));
+        loop {
+            let partners = views.borrow_and_update().partners_of(own);
+            let is_partner = partners.contains(&peer);
+            link.limit_gap(match is_partner {
+                true => PARTNER_WRITE_EVERY * partners.len() as u32,
+                false => Duration::MAX,
+            });
+            tokio::select! {
+                () = source.hearing.watch(send, on_silence), if is_partner => {}
+                () = source.hearing.answer(send), if !is_partner => {}
+                Ok(()) = async { views.wait_for(|it| it.partners_of(own) != partners).await.map(drop) } => {}
+            }
+        }
     }
 }
 
@@ -198,8 +212,6 @@ async fn dial<K: Kind>(
 async fn carry<K: Kind>(network: Arc<Network>, node: NodeId, link: Connection, outbox: Outbox<K>) {
     let (made, peer, sender) = (Instant::now(), link.peer.clone(), outbox.sender());
     if K::PURPOSE == Purpose::Peer {
-        let peers = network.view().with_role(Role::Keeper).count().saturating_sub(1).max(1);
-        sender.limit_gap(PEER_WRITE_EVERY * peers as u32);
         sender.share_fairly();
     }
     if let Ok(frames) = link.attach::<_, K::Incoming>(outbox) {

@@ -112,7 +112,11 @@ impl Source {
             Party::Client(client) => client.admit(network, self.decode(encoded)?),
             Party::Keeper(keeper) => match self.decode(encoded)? {
                 KeeperMessage::Peer(message) => Some(Input::Keeper(*keeper, message)),
-                KeeperMessage::Keepalive => None,
+                KeeperMessage::Keepalive => {
+                    self.hearing.note_keepalive();
+                    None
+                }
+                KeeperMessage::Alive => None,
             },
             Party::Worker(worker) => Some(Input::Worker(*worker, self.decode(encoded)?)),
         }
