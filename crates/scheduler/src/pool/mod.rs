@@ -38,7 +38,7 @@ pub use worker::Worker;
 use super::clock::Clock;
 use crate::Config;
 use crate::timing::{
-    AVOID_ACCUSED, BACKLOG_WARNING, CUT_OFF_AFTER, HEARTBEAT, LINGER, PATIENCE_REFRESH,
+    AVOID_ACCUSED, BACKLOG_WARNING, CUT_OFF_AFTER, HEARTBEAT, LINGER, PATIENCE_REFRESH, PING_AGAIN,
 };
 
 pub struct Pool {
@@ -161,6 +161,9 @@ impl Pool {
     /// Says so in the log when work keeps finding no workers.
     pub fn note_backlog(&mut self, waiting: bool) {
         let now = self.now();
+        if waiting && self.backlog_since.is_none() {
+            self.clock.wake_by(now + PING_AGAIN.first);
+        }
         self.backlog_since = waiting.then(|| self.backlog_since.unwrap_or(now));
         if self.backlog_since.take_if(|since| now - *since > BACKLOG_WARNING).is_some() {
             let ready = self
@@ -203,7 +206,7 @@ impl Pool {
     pub fn number_ping(&mut self, node: NodeId) -> Option<u64> {
         let worker = self.workers.get_mut(&node)?;
         let number = worker.next_ping(&self.clock);
-        self.clock.wake_by(worker.reping_at().unwrap_or(Moment::NEVER));
+        self.clock.wake_by(worker.reping_at(PING_AGAIN.longest).unwrap_or(Moment::NEVER));
         Some(number)
     }
 
@@ -284,8 +287,9 @@ impl Pool {
         if self.clock.reached(self.next_heartbeat) {
             self.beat();
         }
-        self.ping_each(|worker| worker.reping_at().is_some_and(|at| at <= now));
-        let repings = self.workers.values().filter_map(Worker::reping_at);
+        let pause = self.longest_pause_for_lost();
+        self.ping_each(|worker| worker.reping_at(pause).is_some_and(|at| at <= now));
+        let repings = self.workers.values().filter_map(|worker| worker.reping_at(pause));
         self.clock.wake_by(repings.min().unwrap_or(Moment::NEVER));
         self.may_be_skewed = self.may_be_skewed && self.workers.values().any(|it| it.skewed);
         self.short_since = self.is_short().then(|| self.short_since.unwrap_or(now));
@@ -297,6 +301,14 @@ impl Pool {
             self.patience.observe(in_service.filter_map(|worker| worker.recent_lag(now)).collect());
             self.patience_set = now;
         }
+    }
+
+    /// Each ping of a lost worker is a dial, whose failure wakes every lane. So however many are lost,
+    /// only a few are tried in each pause, unless work waits for workers.
+    fn longest_pause_for_lost(&self) -> Duration {
+        let lost = self.workers.values().filter(|worker| worker.is_lost()).count();
+        let turns = if self.backlog_since.is_some() { 1 } else { lost.div_ceil(LEAST_REACH) };
+        PING_AGAIN.longest * turns.max(1) as u32
     }
 
     pub fn is_cut_off(&self) -> bool {

@@ -126,12 +126,12 @@ impl Worker {
     }
 
     /// When to ping it again, if it owes an answer or is out of service for a reason that may pass.
-    pub fn reping_at(&self) -> Option<Moment> {
+    /// One whose link is lost is left alone for up to `longest_if_lost`.
+    pub fn reping_at(&self, longest_if_lost: Duration) -> Option<Moment> {
+        let longest = if self.lost { longest_if_lost } else { PING_AGAIN.longest };
         let waiting_since = self.unanswered_since.or(self.lapse.as_ref().map(|lapse| lapse.since));
         let pause = match waiting_since {
-            Some(since) => {
-                ((self.last_ping_at - since) / 2).clamp(PING_AGAIN.first, PING_AGAIN.longest)
-            }
+            Some(since) => ((self.last_ping_at - since) / 2).clamp(PING_AGAIN.first, longest),
             None if self.process.is_none() || self.shared.is_underway() => PING_AGAIN.first,
             None if self.skewed || self.draining => PING_AGAIN.longest,
             None => return None,
@@ -307,6 +307,10 @@ impl Worker {
     /// Whether it has answered on the present link, and has not since fallen silent.
     pub fn is_reached(&self, now: Moment) -> bool {
         self.process.is_some() && self.silence(now) < UNREACHED_AFTER
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.lost
     }
 
     pub fn is_down(&self, now: Moment) -> bool {

@@ -49,6 +49,7 @@ pub struct Host {
     pub last_dispatch: Moment,
     pub lookups: usize,
     pub pings: usize,
+    pub refused_dials: usize,
     /// How many outcomes it has sent.
     pub outcomes: usize,
     pub engine: Engine,
@@ -85,6 +86,7 @@ impl Host {
             last_dispatch: Moment(0),
             lookups: 0,
             pings: 0,
+            refused_dials: 0,
             outcomes: 0,
             index,
             answers: VecDeque::new(),

@@ -124,3 +124,21 @@ fn an_effect_that_has_failed_is_tried_beyond_those_few() {
     let others = senders(&mut rig, Some(usual[0])).into_iter().filter(|it| !usual.contains(it));
     assert!(others.count() > 150);
 }
+
+#[test]
+fn many_gone_workers_are_dialled_no_more_than_a_few_until_work_waits_for_them() {
+    let dials_a_second = |workers| {
+        let mut rig = Rig::new(3, workers);
+        (0..workers).for_each(|worker| rig.kill(worker));
+        rig.run_for(ms(12_000));
+        rig.hosts.iter_mut().for_each(|host| host.refused_dials = 0);
+        rig.run_for(ms(5000));
+        let dials = rig.hosts.iter().map(|host| host.refused_dials).sum::<usize>() / 5;
+        rig.hosts[..3].iter_mut().for_each(|host| host.restart());
+        rig.invoke("a", "add", "1");
+        rig.assert_all_committed();
+        assert!(rig.longest_wait() < ms(600), "{:?}", rig.longest_wait());
+        dials
+    };
+    assert_eq!([16, 80].map(dials_a_second), [32, 32]);
+}

@@ -232,6 +232,7 @@ impl Rig {
             let (now, node) = (self.now(), self.id(worker));
             match packet {
                 Packet::To(_) if self.hosts[worker].dead => {
+                    self.hosts[worker].refused_dials += 1;
                     self.post(worker, Packet::LinkLost { refused: true });
                 }
                 Packet::To(message) => self.hosts[worker].inbox.push_back(message),
