@@ -9,6 +9,8 @@ use twinrun_proto::Moment;
 const WINDOW: Duration = Duration::from_millis(50);
 /// A lane whose inputs come at random has a standing queue from about this share on.
 const FULL_SHARE: f64 = 0.85;
+/// The lasting share follows about so many windows.
+const LASTING_WINDOWS: f64 = 10.0;
 
 /// What is seen to hold work up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,6 +30,8 @@ pub struct BusyShare {
     /// Of the last whole window.
     waiting_share: f64,
     working_share: f64,
+    /// A moving average of the working share.
+    lasting_share: f64,
 }
 
 impl BusyShare {
@@ -37,8 +41,17 @@ impl BusyShare {
         if now - self.since >= WINDOW {
             let [waiting_share, working_share] =
                 [self.waited, self.worked].map(|it| it.div_duration_f64(now - self.since));
-            *self = Self { since: now, waiting_share, working_share, ..Self::default() };
+            let weight = (now - self.since).div_duration_f64(WINDOW) / LASTING_WINDOWS;
+            let lasting_share =
+                self.lasting_share + (working_share - self.lasting_share) * weight.min(1.0);
+            *self =
+                Self { since: now, waiting_share, working_share, lasting_share, ..Self::default() };
         }
+    }
+
+    /// The share of the last second or so in which it has worked.
+    pub fn lasting(&self) -> f64 {
+        self.lasting_share
     }
 
     pub fn pressure(&self) -> Pressure {

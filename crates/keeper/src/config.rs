@@ -88,16 +88,17 @@ pub struct Tuning {
     pub split: SplitLimits,
 }
 
-/// When a shard asks to be split. Rates count the invocations and sends that it runs in a second,
-/// and the steps of loans that it takes.
+/// When a shard is split.
 #[derive(Clone, Debug)]
 pub struct SplitLimits {
-    /// Rates are measured over this long.
+    /// A lane is strained if it works for this share of its time. Admission keeps a full one near 0.85.
+    pub busy_share: f64,
+    /// For how many seconds. A split cannot be undone, so a burst must not split every shard.
+    pub busy_seconds: usize,
+    /// The same for a shard that is far busier than the others, all of which wait for it.
+    pub hot_seconds: usize,
+    /// The next rate counts the invocations and sends that a shard runs in a second, over this long.
     pub window: Duration,
-    /// About two thirds of what one thread can lead. More shards than are needed only make batches smaller.
-    pub rate: f64,
-    /// For how many windows in a row. A split cannot be undone, so a burst must not cause one.
-    pub busy_windows: u32,
     /// While there are more keepers than shards, any steady use is enough.
     pub rate_with_idle_keepers: f64,
     /// Of the entities' states. They are merged whole, from up to 2.5 times as much, and a merge takes at most 32 GiB.
@@ -132,9 +133,10 @@ impl Default for Tuning {
             answer_bytes: 16 << 20,
             keeper_dead_after: Duration::from_secs(120),
             split: SplitLimits {
+                busy_share: 0.75,
+                busy_seconds: 60,
+                hot_seconds: 3,
                 window: Duration::from_secs(5),
-                rate: 70_000.0,
-                busy_windows: 12,
                 rate_with_idle_keepers: 10.0,
                 state_bytes: 8 << 30,
                 divisible_bytes: 32 << 30,

@@ -61,6 +61,8 @@ pub struct Plan {
     pub batching: Duration,
     /// Whether it acts as a busy lane does: on proofs while it gathers, and on its log ahead of a flush.
     pub forwards: bool,
+    /// How long a lane is told that it has worked on each input. No time passes for that.
+    pub input_work: Option<Duration>,
     /// A sync of the log.
     pub sync: Duration,
     /// The saving of a checkpoint.
@@ -107,6 +109,7 @@ impl Plan {
             is_steady: false,
             batching: Duration::ZERO,
             forwards: false,
+            input_work: None,
             sync: Duration::from_micros(500),
             save: Duration::from_millis(20),
             rounds: 0,

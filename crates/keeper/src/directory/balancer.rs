@@ -9,8 +9,10 @@ use twinrun_proto::slots::{Slot, SlotMap};
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{Moment, NodeId, ShardId};
 
+use super::splits::Strains;
 use super::survey::{Census, Survey, Weights};
 use super::{Attendance, leaders, replicas, sizes};
+use crate::Tuning;
 
 /// A keeper that has not reported for this long is not counted on.
 const FRESH: Duration = Duration::from_millis(2500);
@@ -46,6 +48,7 @@ pub struct Balancer {
     uneven_turns: u32,
     /// How many replicas each shard is to have, and since when it has known that.
     size: (usize, Moment),
+    strains: Strains,
 }
 
 impl Balancer {
@@ -63,6 +66,7 @@ impl Balancer {
             slots,
             uneven_turns,
             size: (0, now),
+            strains: Strains::default(),
         }
     }
 
@@ -89,8 +93,8 @@ impl Balancer {
         self.censuses.insert(from, (census, now));
     }
 
-    /// `dead_after` is how long a keeper may be silent before its shards are given to others.
-    pub fn plan(&mut self, now: Moment, view: &View, dead_after: Duration) -> Vec<Change> {
+    pub fn plan(&mut self, now: Moment, view: &View, tuning: &Tuning) -> Vec<Change> {
+        let dead_after = tuning.keeper_dead_after;
         self.planned_at = now;
         self.censuses.retain(|node, _| view.nodes.contains_key(node));
         if self.size.0 != view.replica_count() {
@@ -125,6 +129,7 @@ impl Balancer {
         let is_informed = now - self.size.1 >= FRESH;
         let mut changes = if is_informed { sizes::plan(&mut survey, &weights) } else { Vec::new() };
         changes.extend(replicas::plan(&mut survey, &weights));
+        changes.extend(self.strains.plan(&survey, &tuning.split));
         let handovers = leaders::plan(&survey, &self.weights(view, LEADER_HISTORY));
         self.uneven_turns = if handovers.is_empty() { 0 } else { self.uneven_turns + 1 };
         if self.uneven_turns >= UNEVEN_TURNS {
@@ -196,6 +201,10 @@ mod tests {
         Node::named(&format!("keeper-{number}"), Role::Keeper)
     }
 
+    fn impatient() -> Tuning {
+        Tuning { keeper_dead_after: FRESH, ..Tuning::default() }
+    }
+
     impl Rig {
         fn new(founders: usize, keepers: usize, shards: u16) -> Self {
             let mut view =
@@ -249,7 +258,7 @@ mod tests {
                     Change::Settle(ShardEpoch { shard, epoch: it.epoch })
                 };
                 let mut changes: Vec<_> = view.placement.iter().map(settle).collect();
-                changes.extend(balancer.plan(now, view, Duration::from_secs(120)));
+                changes.extend(balancer.plan(now, view, &Tuning::default()));
                 for change in changes {
                     moves += usize::from(matches!(change, Change::Move { .. }));
                     if let Change::Prefer { at, .. } = change {
@@ -380,7 +389,7 @@ mod tests {
             for node in (1..4).map(|it| keeper(it).id()) {
                 balancer.record(now, node, Census { is_fit: true, ..census.clone() });
             }
-            assert_eq!(!balancer.plan(now, &view, FRESH).is_empty(), moves, "{beginning:?}");
+            assert_eq!(!balancer.plan(now, &view, &impatient()).is_empty(), moves, "{beginning:?}");
         }
     }
 
@@ -399,7 +408,7 @@ mod tests {
             for node in (1..4).map(|it| keeper(it).id()) {
                 balancer.record(now, node, Census { is_fit: true, ..Census::default() });
             }
-            let plan = balancer.plan(now, &view, FRESH);
+            let plan = balancer.plan(now, &view, &impatient());
             let moves_child = |it: &_| matches!(it, Change::Move { at, .. } if at.shard == child);
             assert_eq!(plan.iter().any(moves_child), moves, "{backup:?}");
         }

@@ -5,6 +5,7 @@ mod balancer;
 mod leaders;
 mod replicas;
 mod sizes;
+mod splits;
 mod survey;
 
 pub use self::survey::Census;

@@ -15,6 +15,10 @@ pub struct Census {
     pub voting: BTreeSet<ShardId>,
     /// The shards that it leads, with the work that each finishes in a second.
     pub leads: BTreeMap<ShardId, u32>,
+    /// Those of them whose lanes are nearly full, each with where it would best be split, if anywhere.
+    pub strained: BTreeMap<ShardId, Option<u16>>,
+    /// How many busy shards it has the cores to lead.
+    pub most_leaders: usize,
     /// The keepers that those shards are moving to, and that it cannot reach.
     pub unreachable: BTreeSet<NodeId>,
     pub disk: Option<Usage>,

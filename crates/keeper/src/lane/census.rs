@@ -57,9 +57,7 @@ impl Lane {
         if leads {
             let balancer =
                 balancer.get_or_insert_with(|| Balancer::new(now).after(attendance.clone()));
-            for change in
-                balancer.plan(now, &self.env.view, self.env.config.tuning.keeper_dead_after)
-            {
+            for change in balancer.plan(now, &self.env.view, &self.env.config.tuning) {
                 self.change_view(Asker::Nobody, change, None);
             }
         }
@@ -72,6 +70,11 @@ impl Lane {
         census.is_fit &= local.may_hold_shards(env) && local.fitness.could_be_promoted();
         census.voting.extend(voting.map(|(shard, _)| *shard));
         census.leads.extend(leads);
+        if env.busy_share.lasting() >= env.config.tuning.split.busy_share {
+            let led = replicas.iter().filter(|(_, replica)| replica.is_leader());
+            census.strained.extend(led.map(|(shard, replica)| (*shard, replica.best_cut(env))));
+        }
+        census.most_leaders = env.config.router.most_leaders();
         census.unreachable.extend(replicas.values().flat_map(Replica::unreachable_newcomers));
         census.disk = census.disk.or_else(|| local.disk.usage());
         census

@@ -25,6 +25,15 @@ impl Leader {
         self.core.budget.load.per_second()
     }
 
+    pub fn stride(&self) -> f64 {
+        self.core.budget.load.stride.factor()
+    }
+
+    /// Where the shard would best be split, unless a restore has yet to mark its open work.
+    pub fn best_cut(&self, env: &Env) -> Option<u16> {
+        self.splitter.best_cut(env).filter(|_| !self.takeover.is_awaited)
+    }
+
     pub fn is_busy(&self) -> bool {
         self.core.queues.open.len() > 0 || !self.sends.replies.is_empty()
     }

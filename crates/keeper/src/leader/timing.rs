@@ -19,6 +19,9 @@ pub const LATE: Duration = ms(50);
 /// The same while a lane works all the time. It is eight of its beats, of which a call takes
 /// about four. After a longer wait, guesses are withdrawn and sends need rows, so each costs more.
 pub const LATE_WHILE_FULL: Duration = ms(12);
+/// Both are later by this much for each plain beat by which the beat is stretched. With less, the few
+/// slowest of many shards would hold all their senders to batches of one send.
+pub const LATER_FOR_EACH_STRIDE: Duration = ms(30);
 /// Calls that wait this long for room are an overload, which is over once none has been refused for as
 /// long. A shorter wait is a burst, and drains.
 pub const OVERLOAD_AFTER: Duration = ms(400);

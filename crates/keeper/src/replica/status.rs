@@ -28,6 +28,16 @@ impl Replica {
         self.leader.as_ref().map(|leader| leader.load())
     }
 
+    /// If it leads.
+    pub fn stride(&self) -> Option<f64> {
+        self.leader.as_ref().map(|leader| leader.stride())
+    }
+
+    /// If it leads.
+    pub fn best_cut(&self, env: &Env) -> Option<u16> {
+        self.leader.as_ref()?.best_cut(env)
+    }
+
     /// Whether it votes in a group that has a leader, and has a store to give verdicts from.
     pub fn is_voting(&self, now: Moment) -> bool {
         self.replicator.standing(now) == VotingStatus::Voter && self.can_apply()

@@ -31,7 +31,7 @@ impl Beat {
     }
 
     pub fn is_full(&self) -> bool {
-        self.length == BEAT
+        self.length >= BEAT
     }
 
     /// Whether the lane's open calls are about to bring more inputs.
@@ -47,9 +47,9 @@ impl Beat {
         self.inputs += 1;
     }
 
-    /// Batches start now.
-    pub fn strike(&mut self, now: Instant) {
-        let length = BEAT * self.inputs.min(BUSY_INPUTS) / BUSY_INPUTS;
+    /// Batches start now. See [`Lane::stride`](twinrun_keeper::Lane::stride).
+    pub fn strike(&mut self, now: Instant, stride: f64) {
+        let length = BEAT.mul_f64(stride) * self.inputs.min(BUSY_INPUTS) / BUSY_INPUTS;
         *self = Self { last: now, length, inputs: 0, ..*self };
     }
 }
@@ -63,7 +63,7 @@ fn heartbeats_do_not_keep_a_lane_in_motion_while_its_calls_wait() {
         [(BEAT, true), (IN_MOTION_FOR, false), (IN_MOTION_FOR + BEAT, false)]
     {
         beat.count_input();
-        beat.strike(start + after);
+        beat.strike(start + after, 1.0);
         assert_eq!(beat.is_in_motion(), is_in_motion, "{after:?}");
     }
     beat.note_dispatch();
@@ -78,7 +78,7 @@ fn a_lone_input_starts_its_batch_at_once_and_more_load_makes_no_more_batches() {
         let starts_batch = |nth: &u32| {
             let now = start + Duration::from_secs(1) * *nth / inputs;
             beat.count_input();
-            (now >= beat.next()).then(|| beat.strike(now)).is_some()
+            (now >= beat.next()).then(|| beat.strike(now, 1.0)).is_some()
         };
         (0..inputs).filter(starts_batch).count()
     };

@@ -235,6 +235,9 @@ impl Keeper {
         for number in lanes {
             let lane = &mut self.threads[usize::from(number)].lane;
             inputs.iter().for_each(|input| lane.handle(now, input.clone()));
+            if let Some(work) = plan.input_work {
+                lane.note_pass(Duration::ZERO, work * inputs.len() as u32);
+            }
             if plan.batching.is_zero() {
                 self.flush(world, plan, self.host.port(number));
             } else {

@@ -183,21 +183,22 @@ fn pairs(busy: &str) -> Vec<(String, String)> {
 #[test]
 fn a_shard_splits_for_fewer_atomic_calls_than_plain_ones() -> Result<(), Failure> {
     let mut plan = Plan::calm(0);
+    (plan.shape.shards, plan.input_work) = (1, Some(SECOND / 4000));
+    (plan.least_lanes, plan.most_lanes) = (2, 2);
     let limits = &mut plan.tuning.split;
-    (limits.window, limits.busy_windows, plan.shape.shards) = (SECOND / 2, 2, 1);
-    (limits.rate, limits.rate_with_idle_keepers) = (300.0, f64::INFINITY);
+    (limits.busy_seconds, limits.rate_with_idle_keepers) = (1, f64::INFINITY);
     let mut cluster = Cluster::start(plan);
     cluster.run_for(SECOND);
     for is_atomic in [false, true] {
-        for nth in 0..200 {
+        for nth in 0..750 {
             let operation = match is_atomic {
                 true => Operation::Pay { legs: vec![(format!("m{nth}").into(), 1)] },
                 false => Operation::Deposit { amount: 10 },
             };
             cluster.invoke(&format!("p{nth}"), operation);
-            cluster.run_for(SECOND / 100);
+            cluster.run_for(SECOND / 250);
         }
-        assert_eq!(count(&cluster, "a shard asks to be split") > 0, is_atomic);
+        assert_eq!(count(&cluster, "a busy shard is to be split") > 0, is_atomic);
     }
     cluster.audit()
 }

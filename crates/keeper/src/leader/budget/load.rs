@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use twinrun_proto::Moment;
 
+use super::stride::Stride;
 use crate::busy_share::Pressure;
 use crate::leader::timing::{LATE, LATE_WHILE_FULL, LOAD_WINDOW, OVERLOAD_AFTER};
 
@@ -32,6 +33,7 @@ const TIGHT_FLOOR_DIVISOR: usize = 64;
 const AVERAGED_WINDOWS: u32 = 32;
 
 pub struct Load {
+    pub stride: Stride,
     ceiling: usize,
     limit: usize,
     window: Window,
@@ -61,6 +63,7 @@ struct Window {
 impl Load {
     pub fn new(ceiling: usize) -> Self {
         Self {
+            stride: Stride::PLAIN,
             ceiling,
             limit: ceiling,
             window: Window::default(),
@@ -122,7 +125,9 @@ impl Load {
         let is_late = late * LATE_ONE_IN > finished;
         self.late_for = if is_late { own } else { Pressure::None };
         let pressure = own.max(self.pressure_at_receivers(now));
-        self.late_after = if pressure == Pressure::FullLane { LATE_WHILE_FULL } else { LATE };
+        self.stride.end_window(pressure);
+        let late_after = if pressure == Pressure::FullLane { LATE_WHILE_FULL } else { LATE };
+        self.late_after = late_after + self.stride.added_wait();
         let grown = self.limit + self.limit.div_ceil(16);
         // A limit that is in use has been lowered for an overload that is still on.
         let is_shedding = self.limit < self.ceiling && open > self.limit / 2;
@@ -242,6 +247,15 @@ mod tests {
         assert_eq!(limit_under(2000, network, refusing(Pressure::ShortOfCores)), 256);
         assert_eq!(limit_under(2000, network, refusing(Pressure::None)), 1024);
         assert_eq!(limit_under(2000, network, |_, _| Pressure::FullLane), 1024);
+    }
+
+    #[test]
+    fn a_full_lane_among_many_shards_keeps_enough_open_for_its_longer_beats() {
+        let limit = limit_under(50_000, Duration::from_millis(1), |load, now| {
+            load.stride.note_shards(24);
+            refusing(Pressure::FullLane)(load, now)
+        });
+        assert!((4000..6000).contains(&limit), "{limit}");
     }
 
     #[test]

@@ -32,6 +32,7 @@ mod permit;
 mod pool;
 mod receivers;
 mod shortage;
+mod stride;
 #[cfg(test)]
 mod tests;
 

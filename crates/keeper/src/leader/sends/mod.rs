@@ -190,12 +190,12 @@ impl Sends {
         self.flush(out);
     }
 
-    /// Announces the batches of the entries that have been applied since the last call.
-    pub fn announce(&mut self, unproven: &VecDeque<Applied>, out: &mut Out) {
+    /// Announces the batches of the entries that have been applied since the last call, or passes them over.
+    pub fn announce(&mut self, unproven: &VecDeque<Applied>, is_wanted: bool, out: &mut Out) {
         for applied in unproven.range(unproven.partition_point(|it| it.index <= self.announced)..) {
             self.announced = applied.index;
             for (statement, seal) in applied.statements.iter().zip(&applied.seals) {
-                if let AnyStatement::Batch(batch) = statement {
+                if is_wanted && let AnyStatement::Batch(batch) = statement {
                     self.outbox.announce(batch, *seal, &mut self.outgoing);
                 }
             }

@@ -1,4 +1,5 @@
-//! Decides when a shard should split, and where.
+//! Decides where a shard should split, and whether its size or an idle keeper calls for that.
+//! The balancer decides on splits for a busy lane, as it sees all shards.
 
 use twinrun_proto::slots::{Slot, SlotRange};
 use twinrun_proto::{Entity, Moment};
@@ -8,6 +9,7 @@ use crate::SplitLimits;
 /// One invocation in this many is sampled. It is prime, so that no batch size falls in step with it.
 const SAMPLE_EVERY: u64 = 17;
 const SAMPLES: usize = 512;
+const FEWEST_SAMPLES: usize = 32;
 
 /// The rate of a shard's invocations, and a sample of their slots.
 pub struct HotSlots {
@@ -15,8 +17,6 @@ pub struct HotSlots {
     window: (Moment, u64),
     /// Offsets, written in a ring.
     samples: Vec<u16>,
-    /// How many windows in a row have been busy.
-    busy_windows: u32,
 }
 
 /// What else bears on the decision.
@@ -27,13 +27,11 @@ pub struct Conditions {
     pub divisible_bytes: u64,
     /// The cluster has more keepers than shards, so some lead nothing.
     pub has_idle_keepers: bool,
-    /// Its keepers have the cores to lead more shards. Otherwise those would only add work.
-    pub has_idle_threads: bool,
 }
 
 impl HotSlots {
     pub fn new(now: Moment) -> Self {
-        Self { window: (now, 0), samples: Vec::new(), busy_windows: 0 }
+        Self { window: (now, 0), samples: Vec::new() }
     }
 
     pub fn note(&mut self, entity: &Entity, roots: u16) {
@@ -51,6 +49,12 @@ impl HotSlots {
         self.window.0 + limits.window
     }
 
+    /// `None` too while the window has too few samples to tell.
+    pub fn best_cut(&self, owned: SlotRange) -> Option<u16> {
+        (self.samples.len() >= FEWEST_SAMPLES)
+            .then(|| even_out(&mut self.samples.clone(), owned))?
+    }
+
     /// Ends the window, and gives the offset to split at if the shard should. There are no
     /// conditions while it may not.
     pub fn judge(
@@ -62,12 +66,8 @@ impl HotSlots {
         let (began, count) = std::mem::replace(&mut self.window, (now, 0));
         let mut samples = std::mem::take(&mut self.samples);
         let per_second = count as f64 / (now - began).as_secs_f64();
-        // Other programs leave more cores at some moments, and a split cannot be undone.
-        let could_use_more = per_second >= limits.rate && it.is_none_or(|it| it.has_idle_threads);
-        self.busy_windows = if could_use_more { self.busy_windows.saturating_add(1) } else { 0 };
         let it = it?;
-        let is_busy = self.busy_windows >= limits.busy_windows
-            || it.has_idle_keepers && per_second >= limits.rate_with_idle_keepers;
+        let is_busy = it.has_idle_keepers && per_second >= limits.rate_with_idle_keepers;
         let by_load = is_busy.then(|| even_out(&mut samples, it.owned)).flatten();
         let is_large =
             it.state_bytes >= limits.state_bytes || it.divisible_bytes >= limits.divisible_bytes;
@@ -100,8 +100,9 @@ mod tests {
 
     const LIMITS: SplitLimits = SplitLimits {
         window: Duration::from_secs(10),
-        rate: 1000.0,
-        busy_windows: 1,
+        busy_share: 1.0,
+        busy_seconds: 1,
+        hot_seconds: 1,
         rate_with_idle_keepers: 10.0,
         state_bytes: 1 << 20,
         divisible_bytes: 1 << 30,
@@ -117,7 +118,6 @@ mod tests {
             state_bytes: 0,
             divisible_bytes: 0,
             has_idle_keepers: false,
-            has_idle_threads: true,
         }
     }
 
@@ -128,11 +128,9 @@ mod tests {
     }
 
     #[test]
-    fn a_shard_splits_near_its_middle_when_it_is_busy_or_large_or_a_keeper_is_idle() {
+    fn a_shard_splits_near_its_middle_when_it_is_large_or_a_keeper_is_idle() {
         for (invocations, conditions, splits) in [
             (9_000, calm(), false),
-            (11_000, calm(), true),
-            (11_000, Conditions { has_idle_threads: false, ..calm() }, false),
             (9_000, Conditions { has_idle_keepers: true, ..calm() }, true),
             (50, Conditions { has_idle_keepers: true, ..calm() }, false),
             (0, Conditions { state_bytes: 1 << 20, ..calm() }, true),
@@ -146,25 +144,15 @@ mod tests {
     }
 
     #[test]
-    fn cores_that_are_free_only_now_and_then_cause_no_split() {
-        let (limits, mut slots) =
-            (SplitLimits { busy_windows: 2, ..LIMITS }, HotSlots::new(Moment(0)));
-        let splits = [false, true, false, true, true].map(|has_idle_threads| {
-            (0..11_000).for_each(|number| slots.note(&account(number), 1));
-            let conditions = Conditions { has_idle_threads, ..calm() };
-            slots.judge(slots.window_ends(&limits), &limits, Some(conditions)).is_some()
-        });
-        assert_eq!(splits, [false, false, false, false, true]);
-    }
-
-    #[test]
     fn a_hot_entity_ends_nearly_alone_and_is_then_left_in_peace() {
         let (hot, mut owned) = (Slot::of(&account(0), 1), calm().owned);
         let load = || (0..200_000).map(|n| account(if n % 2 == 0 { 0 } else { n }));
         let mut splits = 0;
         loop {
             let own = load().filter(|entity| owned.contains(Slot::of(entity, 1)));
-            let Some(offset) = judge(own, Conditions { owned, ..calm() }) else { break };
+            let mut slots = HotSlots::new(Moment(0));
+            own.for_each(|entity| slots.note(&entity, 1));
+            let Some(offset) = slots.best_cut(owned) else { break };
             let (lower, upper) = owned.split_at(offset).unwrap();
             (owned, splits) = (if lower.contains(hot) { lower } else { upper }, splits + 1);
         }

@@ -86,8 +86,6 @@ struct Surroundings<'a> {
     now: Moment,
     view: &'a View,
     tuning: &'a Tuning,
-    /// How many busy shards this keeper has the cores to lead.
-    threads: usize,
     /// A forced recovery may have taken the shard back to before a split whose child has served.
     may_have_lost_handover: bool,
 }
@@ -98,7 +96,6 @@ impl<'a> Surroundings<'a> {
             now: cx.now(),
             view: &cx.env.view,
             tuning: &cx.env.config.tuning,
-            threads: cx.env.config.router.most_leaders(),
             may_have_lost_handover: cx.queues.loans.may_have_lost_handover(),
         }
     }
@@ -312,18 +309,28 @@ impl Splitter {
         self.step_at
     }
 
+    /// Where a split would best share the load, if one may begin and would be any relief.
+    pub fn best_cut(&self, env: &Env) -> Option<u16> {
+        let owned = self.splittable(env.now.moment, &env.view);
+        self.hot.best_cut(owned.filter(|_| self.is_sure_of_slots(env))?)
+    }
+
+    fn splittable(&self, now: Moment, view: &View) -> Option<SlotRange> {
+        self.owned.filter(|_| view.split().is_none() && now >= self.rests_until)
+    }
+
     /// For idle keepers, only one of the widest shards splits, which keeps the shards alike.
     fn consider(
         &mut self,
         it: &Surroundings,
         tables: &mut Tables,
     ) -> Result<Option<Change>, Damaged> {
-        let Surroundings { view, threads, .. } = it;
+        let Surroundings { view, .. } = it;
         let keepers = view.with_role(Role::Keeper).filter(|(id, _)| !view.draining.contains(id));
         let (keepers, shards) = (keepers.count(), usize::from(view.slots.count()));
         let widths = view.slots.shards().filter_map(|shard| view.slots.range_of(shard));
         let widest = widths.map(SlotRange::count).max().unwrap_or(0);
-        let owned = self.owned.filter(|_| view.split().is_none() && it.now >= self.rests_until);
+        let owned = self.splittable(it.now, view);
         // The other half's rows would make a shard that has just split look as large as before.
         let (state_bytes, divisible_bytes) = match tables.surplus()? {
             Some(_) => (0, 0),
@@ -334,7 +341,6 @@ impl Splitter {
             state_bytes,
             divisible_bytes,
             has_idle_keepers: shards < keepers && 4 * owned.count() > 3 * widest,
-            has_idle_threads: shards < keepers * threads,
         });
         Ok(self.hot.judge(it.now, &it.tuning.split, conditions).map(|offset| {
             tracing::info!(shard = %self.shard, offset, "a shard asks to be split");
