@@ -44,7 +44,7 @@ pub use lane::Lane;
 pub use last_erasure::LastErasure;
 pub use peer::PeerMessage;
 pub use round_trips::RoundTrips;
-pub use routing::Router;
+pub use routing::{Room, Router};
 pub use store_forks::StoreForks;
 pub use twinrun_scheduler::Bookings;
 pub use view_trust::ViewRank;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Arc, Mutex};
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::{AdminAsk, LaneAsk, RecoveryOrder};
 use twinrun_proto::client::Ask;
 use twinrun_proto::view::View;
@@ -28,23 +28,34 @@ struct Placements {
     /// The weight of the shards that each lane has been given.
     loads: Mutex<Vec<u32>>,
     count: u16,
-    most_leaders: AtomicU16,
+    room: Mutex<Room>,
+}
+
+/// How many busy shards a keeper has the cores to lead.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Room {
+    /// With cores left for all the work that comes with them.
+    pub usual: usize,
+    /// With a core for each, if some of them are the halves of a hot shard.
+    pub utmost: usize,
 }
 
 impl Router {
     pub fn new(count: u16) -> Self {
         let lanes = (0..=u16::MAX).map(|_| AtomicU16::new(UNPLACED)).collect();
         let loads = Mutex::new(vec![0; count.into()]);
-        Self(Arc::new(Placements { lanes, loads, count, most_leaders: count.into() }))
+        let room = Mutex::new(Room { usual: count.into(), utmost: count.into() });
+        Self(Arc::new(Placements { lanes, loads, count, room }))
     }
 
-    /// The shell says how many busy shards the keeper now has the cores to lead.
-    pub fn limit_leaders(&self, most: usize) {
-        self.0.most_leaders.store(most.min(self.0.count.into()) as u16, Ordering::Relaxed);
+    /// The shell says what room the keeper has now.
+    pub fn limit_leaders(&self, room: Room) {
+        let [usual, utmost] = [room.usual, room.utmost].map(|it| it.min(self.0.count.into()));
+        *self.0.room.lock().expect("a keeper does not outlive a panic") = Room { usual, utmost };
     }
 
-    pub(crate) fn most_leaders(&self) -> usize {
-        self.0.most_leaders.load(Ordering::Relaxed).into()
+    pub(crate) fn room(&self) -> Room {
+        *self.0.room.lock().expect("a keeper does not outlive a panic")
     }
 
     pub fn lanes(&self) -> Range<u16> {

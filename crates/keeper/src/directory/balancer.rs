@@ -195,6 +195,7 @@ mod tests {
         handovers: Vec<ShardId>,
         /// How many shards each keeper's disk could hold.
         disks: BTreeMap<NodeId, u64>,
+        are_lanes_strained: bool,
     }
 
     fn keeper(number: usize) -> Node {
@@ -216,6 +217,7 @@ mod tests {
                 dead: Vec::new(),
                 handovers: Vec::new(),
                 disks: BTreeMap::new(),
+                are_lanes_strained: false,
             }
         }
 
@@ -225,13 +227,15 @@ mod tests {
         }
 
         fn run_with(&mut self, seconds: u32, load: impl Fn(ShardId, Moment) -> u32) -> usize {
-            let Self { balancer, view, dead, handovers, disks } = self;
+            let Self { balancer, view, dead, handovers, disks, are_lanes_strained } = self;
             let mut moves = 0;
             for _ in 0..seconds {
                 let now = balancer.planned_at + Duration::from_secs(1);
                 for &node in view.nodes.keys().filter(|node| !dead.contains(node)) {
                     let held = view.placement.iter().filter(|(_, it)| it.replicas.contains(&node));
                     let led = held.clone().filter(|(_, it)| it.preferred_node() == node);
+                    let strained = led.clone().filter(|_| *are_lanes_strained);
+                    let strained = strained.map(|(shard, _)| (*shard, None)).collect();
                     let leads = led.map(|(shard, _)| (*shard, load(*shard, now)));
                     let file_bytes: BTreeMap<_, _> = held
                         .clone()
@@ -248,6 +252,7 @@ mod tests {
                             is_fit: true,
                             voting,
                             leads: leads.collect(),
+                            strained,
                             disk,
                             file_bytes,
                             ..Census::default()
@@ -306,6 +311,15 @@ mod tests {
         assert_eq!(rig.run(300, 0), 0);
         assert_eq!(rig.run(120, 20_000), 0);
         assert!(rig.run(60, 20_000) > 0);
+    }
+
+    #[test]
+    fn a_keeper_that_gets_less_done_with_full_lanes_is_given_no_more() {
+        for are_lanes_strained in [false, true] {
+            let mut rig = Rig { are_lanes_strained, ..Rig::new(6, 6, 12) };
+            let moves = rig.run_with(60, |shard, _| if shard.0 % 6 == 0 { 2000 } else { 20_000 });
+            assert_eq!(moves + rig.handovers.len() == 0, are_lanes_strained);
+        }
     }
 
     #[test]

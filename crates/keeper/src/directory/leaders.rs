@@ -66,4 +66,5 @@ fn handovers(survey: &Survey, keeper: NodeId) -> impl Iterator<Item = (ShardId, 
     });
     led.flat_map(|(shard, placement)| placement.replicas.into_iter().map(|to| (*shard, to)))
         .filter(|(shard, to)| survey.is_available(*to) && survey.votes(*to, *shard))
+        .filter(|(_, to)| !survey.is_full(*to))
 }

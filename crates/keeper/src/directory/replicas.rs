@@ -105,6 +105,7 @@ impl<'a> Planner<'a> {
                     let merit = self.merit(candidate);
                     let evens = merit.zones_gained == 0
                         && from != placement.preferred_node()
+                        && !survey.is_full(candidate.to)
                         && (merit.evenness > WORTHWHILE
                             && excess(from).max(-excess(candidate.to)) > TOLERANCE
                             || merit.evenness >= -1.0

@@ -14,7 +14,7 @@ use twinrun_proto::ShardId;
 use twinrun_proto::view::Change;
 
 use super::survey::Survey;
-use crate::SplitLimits;
+use crate::{Room, SplitLimits};
 
 /// A shard with this share of another's load would be the limit as soon as that one had split.
 const AS_BUSY: f64 = 2.0 / 3.0;
@@ -25,16 +25,19 @@ pub struct Strains(VecDeque<Turn>);
 
 struct Turn {
     strained: BTreeSet<ShardId>,
-    /// How many busy shards the keepers had the cores to lead.
-    most_leaders: usize,
+    /// Of all keepers together.
+    room: Room,
 }
 
 impl Strains {
     pub fn plan(&mut self, survey: &Survey, limits: &SplitLimits) -> Option<Change> {
         let censuses = || survey.available().map(|keeper| survey.censuses[&keeper]);
         let cuts = BTreeMap::from_iter(censuses().flat_map(|it| it.strained.clone()));
-        let most_leaders = censuses().map(|it| it.most_leaders).sum();
-        self.0.push_front(Turn { strained: cuts.keys().copied().collect(), most_leaders });
+        let room = Room {
+            usual: censuses().map(|it| it.room.usual).sum(),
+            utmost: censuses().map(|it| it.room.utmost).sum(),
+        };
+        self.0.push_front(Turn { strained: cuts.keys().copied().collect(), room });
         self.0.truncate(limits.busy_seconds.max(limits.hot_seconds));
         if let Some(split) = survey.view.split() {
             // Its halves have yet to show what they need.
@@ -51,25 +54,22 @@ impl Strains {
         // If no cut relieves the busiest strained shard, no other split would raise the cluster's rate.
         let &(load, shard) = loads.iter().rfind(|(_, shard)| cuts.contains_key(shard))?;
         let as_busy = loads.iter().filter(|(it, _)| f64::from(*it) >= AS_BUSY * f64::from(load));
-        // Its halves need little more of the cores than it did, so each keeper may lead one beyond its room.
         let is_hot = load / 2 >= usual
-            && self
-                .lasting_room(shard, limits.hot_seconds)
-                .is_some_and(|room| shards < room + censuses().count());
-        let can_all_split = self
-            .lasting_room(shard, limits.busy_seconds)
-            .is_some_and(|room| shards + as_busy.count() <= room);
+            && self.has_lasted(shard, limits.hot_seconds, |room| shards < room.utmost);
+        let needed = shards + as_busy.count();
+        let can_all_split =
+            self.has_lasted(shard, limits.busy_seconds, |room| needed <= room.usual);
         let offset = cuts[&shard].filter(|_| is_hot || can_all_split)?;
         tracing::info!(%shard, offset, is_hot, "a busy shard is to be split");
         Some(Change::Split { shard, offset })
     }
 
-    /// The fewest leaders that there were cores for in so many turns, if the shard was strained in nearly
-    /// all. Other programs leave more cores at some moments, and a split cannot be undone.
-    fn lasting_room(&self, shard: ShardId, turns: usize) -> Option<usize> {
-        let recent = self.0.iter().take(turns);
+    /// Whether the shard was strained in most of so many turns, and there was room in all. Other programs
+    /// leave more cores at some moments, and a split cannot be undone.
+    fn has_lasted(&self, shard: ShardId, turns: usize, is_enough: impl Fn(Room) -> bool) -> bool {
+        let mut recent = self.0.iter().take(turns);
         let strained = recent.clone().filter(|turn| turn.strained.contains(&shard)).count();
-        recent.map(|turn| turn.most_leaders).min().filter(|_| 4 * strained >= 3 * turns)
+        4 * strained >= 3 * turns && recent.all(|turn| is_enough(turn.room))
     }
 }
 
@@ -90,11 +90,8 @@ mod tests {
         (1..300).find_map(|second| {
             let mut censuses = BTreeMap::new();
             for (shard, &load) in view.slots.shards().zip(loads) {
-                let fit = Census {
-                    is_fit: true,
-                    most_leaders: most_leaders(second),
-                    ..Census::default()
-                };
+                let room = Room { usual: most_leaders(second), utmost: most_leaders(second) + 1 };
+                let fit = Census { is_fit: true, room, ..Census::default() };
                 let census = censuses.entry(view.placement[&shard].preferred_node()).or_insert(fit);
                 census.leads.insert(shard, load);
                 census.strained.extend((load >= 100).then_some((shard, Some(7))));

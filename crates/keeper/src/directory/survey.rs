@@ -7,6 +7,8 @@ use twinrun_proto::disk::Usage;
 use twinrun_proto::view::{Placement, ShardEpoch, View};
 use twinrun_proto::{NodeId, ShardId};
 
+use crate::Room;
+
 /// What a keeper says of itself, every second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Census {
@@ -17,8 +19,7 @@ pub struct Census {
     pub leads: BTreeMap<ShardId, u32>,
     /// Those of them whose lanes are nearly full, each with where it would best be split, if anywhere.
     pub strained: BTreeMap<ShardId, Option<u16>>,
-    /// How many busy shards it has the cores to lead.
-    pub most_leaders: usize,
+    pub room: Room,
     /// The keepers that those shards are moving to, and that it cannot reach.
     pub unreachable: BTreeSet<NodeId>,
     pub disk: Option<Usage>,
@@ -94,6 +95,13 @@ impl Survey<'_> {
     pub fn is_available(&self, keeper: NodeId) -> bool {
         self.censuses.get(&keeper).is_some_and(|census| census.is_fit)
             && !self.view.draining.contains(&keeper)
+    }
+
+    /// Whether its lanes are strained and it has no cores for another. The loads of such a keeper show
+    /// only how much it gets done, so the slowest machine would look as if it had the most to spare.
+    pub fn is_full(&self, keeper: NodeId) -> bool {
+        let is_full = |it: &&Census| !it.strained.is_empty() && it.leads.len() >= it.room.usual;
+        self.censuses.get(&keeper).is_some_and(is_full)
     }
 
     pub fn votes(&self, keeper: NodeId, shard: ShardId) -> bool {

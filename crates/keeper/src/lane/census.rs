@@ -74,7 +74,7 @@ impl Lane {
             let led = replicas.iter().filter(|(_, replica)| replica.is_leader());
             census.strained.extend(led.map(|(shard, replica)| (*shard, replica.best_cut(env))));
         }
-        census.most_leaders = env.config.router.most_leaders();
+        census.room = env.config.router.room();
         census.unreachable.extend(replicas.values().flat_map(Replica::unreachable_newcomers));
         census.disk = census.disk.or_else(|| local.disk.usage());
         census

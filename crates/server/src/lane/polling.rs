@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use twinrun_cores::{Cores, Thread, time_used};
-use twinrun_keeper::Router;
+use twinrun_keeper::{Room, Router};
 use twinrun_storage::LOG_WRITER_THREAD;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
@@ -84,7 +84,7 @@ impl Polling {
         loop {
             tokio::time::sleep(REVIEW_EVERY).await;
             let Some(earlier) = std::mem::replace(&mut last, Reading::take()) else {
-                router.limit_leaders(leaders_on(twinrun_net::cores()));
+                router.limit_leaders(room_on(twinrun_net::cores()));
                 continue;
             };
             allowance = match &last {
@@ -93,7 +93,7 @@ impl Polling {
                 None => Allowance::default(),
             };
             self.most.store(pollers_on(allowance.cores), Relaxed);
-            router.limit_leaders(leaders_on(allowance.cores));
+            router.limit_leaders(room_on(allowance.cores));
             let mut lanes = self.take_pollers(earlier.at.elapsed());
             lanes.truncate(if allowance.may_bind { pollers_on(allowance.cores) } else { 0 });
             let cores = &last.as_ref().unwrap_or(&earlier).cores;
@@ -177,6 +177,10 @@ fn pollers_on(cores: usize) -> usize {
 /// saving that come with it, beside one for the carrier and one for the log.
 fn leaders_on(cores: usize) -> usize {
     (cores.saturating_sub(2) / 2).max(1)
+}
+
+fn room_on(cores: usize) -> Room {
+    Room { usual: leaders_on(cores), utmost: pollers_on(cores) }
 }
 
 /// Gives each of these lanes a core, which it keeps if it has one, and frees the other lanes.
