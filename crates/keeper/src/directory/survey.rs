@@ -15,7 +15,7 @@ pub struct Census {
     pub is_fit: bool,
     /// The shards in which it votes.
     pub voting: BTreeSet<ShardId>,
-    /// The shards that it leads, with the work that each finishes in a second.
+    /// The shards that it leads, with the calls and sends that each finishes in a second.
     pub leads: BTreeMap<ShardId, u32>,
     /// Those of them whose lanes are nearly full, each with where it would best be split, if anywhere.
     pub strained: BTreeMap<ShardId, Option<u16>>,

@@ -30,6 +30,7 @@ pub fn conclude(
     let askers = invocation.askers.iter().map(|(asker, _)| *asker).collect();
     let entity = invocation.request.entity().clone();
     splitter.note_invocation(&entity);
+    cx.budget.load.note_turn();
     cx.out.meter.record_latency(now - invocation.arrived);
     cx.out.meter.record_ending(now, shard, &entity);
     let date = invocation.request.key_id().date;

@@ -22,7 +22,7 @@ impl Leader {
     }
 
     pub fn load(&self) -> u32 {
-        self.core.budget.load.per_second()
+        self.core.budget.load.turns_per_second()
     }
 
     pub fn stride(&self) -> f64 {

@@ -29,14 +29,14 @@ fn start(seed: u64, keepers: usize, adjust: impl FnOnce(&mut Plan)) -> Cluster {
 }
 
 #[test]
-fn a_hot_account_whose_lane_is_full_is_set_apart_within_seconds() -> Result<(), Failure> {
+fn a_hot_payee_whose_lane_is_full_is_set_apart_within_seconds() -> Result<(), Failure> {
     let mut cluster = start(0, 3, |plan| {
         (plan.shape.shards, plan.input_work) = (3, Some(SECOND / 2000));
         (plan.least_lanes, plan.most_lanes) = (4, 4);
     });
     for nth in 0..3000 {
-        let account = if nth % 2 == 0 { "a0".into() } else { format!("b{nth}") };
-        cluster.invoke(&account, Operation::Deposit { amount: 1 });
+        let transfer = Operation::Transfer { to: "house".into(), amount: 1 };
+        cluster.invoke(&format!("a{}", nth % 20), transfer);
         cluster.run_for(SECOND / 500);
     }
     assert!((4..=5).contains(&cluster.shard_count()), "{}", cluster.shard_count());

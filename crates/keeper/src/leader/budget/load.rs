@@ -40,7 +40,9 @@ pub struct Load {
     quickest: Option<Duration>,
     /// A moving average of how much a window finishes.
     per_window: f64,
-    /// How many windows that covers. A new leader must not look idle, or the balancer moves others.
+    /// The same for the calls and the sends that end here, which are its thread's work.
+    turns_per_window: f64,
+    /// How many windows those cover. A new leader must not look idle, or the balancer moves others.
     averaged: u32,
     /// The pressure that made the last window late, if any did.
     late_for: Pressure,
@@ -54,6 +56,7 @@ pub struct Load {
 #[derive(Default)]
 struct Window {
     ends: Moment,
+    turns: u32,
     finished: u32,
     late: u32,
     /// How many of the late ones waited several times too long.
@@ -69,6 +72,7 @@ impl Load {
             window: Window::default(),
             quickest: None,
             per_window: 0.0,
+            turns_per_window: 0.0,
             averaged: 0,
             late_for: Pressure::None,
             at_receivers: (Pressure::None, Moment::default()),
@@ -88,6 +92,15 @@ impl Load {
     /// What this shard's senders should hear, as it cannot refuse their sends.
     pub fn news_for_senders(&self) -> Option<Pressure> {
         Some(self.late_for).filter(|it| *it != Pressure::None)
+    }
+
+    pub fn turns_per_second(&self) -> u32 {
+        (self.turns_per_window / LOAD_WINDOW.as_secs_f64()) as u32
+    }
+
+    #[inline]
+    pub fn note_turn(&mut self) {
+        self.window.turns += 1;
     }
 
     /// A receiver repeats its news in each of its windows.
@@ -118,9 +131,11 @@ impl Load {
             return false;
         }
         let next = Window { ends: now + LOAD_WINDOW, ..Window::default() };
-        let Window { finished, late, very_late, .. } = mem::replace(&mut self.window, next);
+        let Window { turns, finished, late, very_late, .. } = mem::replace(&mut self.window, next);
         self.averaged = AVERAGED_WINDOWS.min(self.averaged + 1);
         self.per_window += (f64::from(finished) - self.per_window) / f64::from(self.averaged);
+        self.turns_per_window +=
+            (f64::from(turns) - self.turns_per_window) / f64::from(self.averaged);
 
         let is_late = late * LATE_ONE_IN > finished;
         self.late_for = if is_late { own } else { Pressure::None };

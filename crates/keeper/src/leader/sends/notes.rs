@@ -34,6 +34,7 @@ impl Sends {
                         budget.brake.note_ended(ended.request.kind(), name);
                     }
                     note_invocation(ended.request.entity());
+                    budget.load.note_turn();
                     ended.record_stages(&mut out.meter, now);
                     out.meter.record_outcome(
                         &ended.request,
