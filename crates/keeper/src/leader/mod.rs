@@ -164,7 +164,7 @@ impl Leader {
         let at_workers =
             if scheduler.are_workers_full() { Pressure::ShortOfCores } else { Pressure::None };
         let pressure = env.busy_share.pressure().max(at_workers);
-        cx.budget.load.stride.note_shards(env.view.slots.count());
+        cx.budget.load.stretch.note_shards(env.view.slots.count());
         if cx.budget.poll(cx.now(), pressure, backlog) {
             self.sends.warn_senders(cx.out);
         }
@@ -225,7 +225,7 @@ impl Leader {
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        self.sends.announce(unproven, self.core.budget.load.stride.allows_guesses(), out);
+        self.sends.announce(unproven, self.core.budget.load.stretch.allows_guesses(), out);
         if !self.is_work_held(env) {
             self.core.queues.dispatch(env, &mut self.core.budget, scheduler, tables)?;
         }

@@ -25,8 +25,8 @@ impl Leader {
         self.core.budget.load.turns_per_second()
     }
 
-    pub fn stride(&self) -> f64 {
-        self.core.budget.load.stride.factor()
+    pub fn stretch(&self) -> f64 {
+        self.core.budget.load.stretch.factor()
     }
 
     /// Where the shard would best be split, unless a restore has yet to mark its open work.

@@ -21,7 +21,7 @@ pub const LATE: Duration = ms(50);
 pub const LATE_WHILE_FULL: Duration = ms(12);
 /// Both are later by this much for each plain beat by which the beat is stretched. With less, the few
 /// slowest of many shards would hold all their senders to batches of one send.
-pub const LATER_FOR_EACH_STRIDE: Duration = ms(30);
+pub const LATER_FOR_EACH_BEAT: Duration = ms(30);
 /// Calls that wait this long for room are an overload, which is over once none has been refused for as
 /// long. A shorter wait is a burst, and drains.
 pub const OVERLOAD_AFTER: Duration = ms(400);

@@ -29,8 +29,8 @@ impl Replica {
     }
 
     /// If it leads.
-    pub fn stride(&self) -> Option<f64> {
-        self.leader.as_ref().map(|leader| leader.stride())
+    pub fn stretch(&self) -> Option<f64> {
+        self.leader.as_ref().map(|leader| leader.stretch())
     }
 
     /// If it leads.

@@ -47,9 +47,9 @@ impl Beat {
         self.inputs += 1;
     }
 
-    /// Batches start now. See [`Lane::stride`](twinrun_keeper::Lane::stride).
-    pub fn strike(&mut self, now: Instant, stride: f64) {
-        let length = BEAT.mul_f64(stride) * self.inputs.min(BUSY_INPUTS) / BUSY_INPUTS;
+    /// Batches start now. See [`Lane::stretch`](twinrun_keeper::Lane::stretch).
+    pub fn strike(&mut self, now: Instant, stretch: f64) {
+        let length = BEAT.mul_f64(stretch) * self.inputs.min(BUSY_INPUTS) / BUSY_INPUTS;
         *self = Self { last: now, length, inputs: 0, ..*self };
     }
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use twinrun_proto::Moment;
 
-use super::stride::Stride;
+use super::stretch::Stretch;
 use crate::busy_share::Pressure;
 use crate::leader::timing::{LATE, LATE_WHILE_FULL, LOAD_WINDOW, OVERLOAD_AFTER};
 
@@ -33,7 +33,7 @@ const TIGHT_FLOOR_DIVISOR: usize = 64;
 const AVERAGED_WINDOWS: u32 = 32;
 
 pub struct Load {
-    pub stride: Stride,
+    pub stretch: Stretch,
     ceiling: usize,
     limit: usize,
     window: Window,
@@ -66,7 +66,7 @@ struct Window {
 impl Load {
     pub fn new(ceiling: usize) -> Self {
         Self {
-            stride: Stride::PLAIN,
+            stretch: Stretch::PLAIN,
             ceiling,
             limit: ceiling,
             window: Window::default(),
@@ -140,9 +140,9 @@ impl Load {
         let is_late = late * LATE_ONE_IN > finished;
         self.late_for = if is_late { own } else { Pressure::None };
         let pressure = own.max(self.pressure_at_receivers(now));
-        self.stride.end_window(pressure);
+        self.stretch.end_window(pressure);
         let late_after = if pressure == Pressure::FullLane { LATE_WHILE_FULL } else { LATE };
-        self.late_after = late_after + self.stride.added_wait();
+        self.late_after = late_after + self.stretch.added_wait();
         let grown = self.limit + self.limit.div_ceil(16);
         // A limit that is in use has been lowered for an overload that is still on.
         let is_shedding = self.limit < self.ceiling && open > self.limit / 2;
@@ -267,7 +267,7 @@ mod tests {
     #[test]
     fn a_full_lane_among_many_shards_keeps_enough_open_for_its_longer_beats() {
         let limit = limit_under(50_000, Duration::from_millis(1), |load, now| {
-            load.stride.note_shards(24);
+            load.stretch.note_shards(24);
             refusing(Pressure::FullLane)(load, now)
         });
         assert!((4000..6000).contains(&limit), "{limit}");

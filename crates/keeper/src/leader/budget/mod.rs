@@ -32,7 +32,7 @@ mod permit;
 mod pool;
 mod receivers;
 mod shortage;
-mod stride;
+mod stretch;
 #[cfg(test)]
 mod tests;
 

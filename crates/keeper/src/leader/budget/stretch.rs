@@ -2,13 +2,13 @@
 //!
 //! In each beat a shard makes a batch of sends for every other, and each batch has its own rows, proof and
 //! receipt. With four times the shards, it takes four times as long to gather batches of the same size.
-//! That wait is worth it only while something is short of time. So the stride grows under
+//! That wait is worth it only while something is short of time. So the stretch grows under
 //! [`Pressure`], and slowly goes back without it.
 
 use std::time::Duration;
 
 use crate::busy_share::Pressure;
-use crate::leader::timing::LATER_FOR_EACH_STRIDE;
+use crate::leader::timing::LATER_FOR_EACH_BEAT;
 
 /// The beat and the limits on lateness were chosen for so many shards.
 const TUNED_FOR: f64 = 6.0;
@@ -19,12 +19,12 @@ const GROWTH: f64 = 1.25;
 const DECAY: f64 = 0.99;
 
 #[derive(Clone, Copy)]
-pub struct Stride {
+pub struct Stretch {
     factor: f64,
     longest: f64,
 }
 
-impl Stride {
+impl Stretch {
     pub const PLAIN: Self = Self { factor: 1.0, longest: 1.0 };
 
     pub fn factor(self) -> f64 {
@@ -33,7 +33,7 @@ impl Stride {
 
     /// How much longer work may take before it is late.
     pub(super) fn added_wait(self) -> Duration {
-        LATER_FOR_EACH_STRIDE.mul_f64(self.factor - 1.0)
+        LATER_FOR_EACH_BEAT.mul_f64(self.factor - 1.0)
     }
 
     /// A guess doubles a stream's messages, and is run twice if its proof is late.
@@ -56,10 +56,10 @@ fn only_lasting_pressure_among_many_shards_stretches_the_beat() {
     for (shards, pressed, calm, factor) in
         [(6, 50, 0, 1.0), (12, 50, 0, 2.0), (96, 50, 0, 4.0), (24, 1, 0, 1.25), (24, 50, 140, 1.0)]
     {
-        let mut stride = Stride::PLAIN;
-        stride.note_shards(shards);
-        (0..pressed).for_each(|_| stride.end_window(Pressure::FullLane));
-        (0..calm).for_each(|_| stride.end_window(Pressure::None));
-        assert_eq!(stride.factor(), factor, "{shards} shards, {pressed} and {calm} windows");
+        let mut stretch = Stretch::PLAIN;
+        stretch.note_shards(shards);
+        (0..pressed).for_each(|_| stretch.end_window(Pressure::FullLane));
+        (0..calm).for_each(|_| stretch.end_window(Pressure::None));
+        assert_eq!(stretch.factor(), factor, "{shards} shards, {pressed} and {calm} windows");
     }
 }
