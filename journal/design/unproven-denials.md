@@ -33,3 +33,6 @@ It used to excuse any second ending whose run began before any loss, and any end
 After a restore it excuses nothing, and a decline passes only after torn copies.
 
 The line of an undone split used to excuse every coin that ever touched the child's entities. It now covers only those that were minted between that disaster's beginning and its loss, and that move at all.
+
+The audit of the narrower loss had taken an expired key for one with no answer unless a line listed it. It now takes it as ended without a commit, if it was sent between that loss's beginning and the recovery and has no other outcome.
+The first version stopped at the loss, and seed 16001151 showed that a surviving leader goes on declining for a moment.

@@ -92,6 +92,8 @@ impl Cluster {
         }
         (self.plan.kinds, self.plan.features) = (kinds, features);
         self.record.cut_off_replicas.clear();
+        // A surviving leader goes on logging for a moment after the loss.
+        let unproven = exposure.since..self.world.now.0;
         // The command may be slow to get to its search, or be interrupted.
         self.run_for(SECOND * (self.plan.seed % 3) as u32);
         self.persist(deadline, Self::search_for_half_done_calls)?;
@@ -103,7 +105,7 @@ impl Cluster {
         let lost_calls = self.lost_calls()?;
         self.record.note_lost_calls(|call| lost_calls.iter().any(|line| names(line, call)));
         let halves = self.strike_out_losses(&exposure, &lost_calls)?;
-        self.expect_revoked_denials(&exposure);
+        self.expect_revoked_denials(unproven);
         self.discard_lost_calls()?;
         self.discard_lost_sends(&exposure, halves)?;
         self.outwait_doubted_tickets();
@@ -269,10 +271,10 @@ impl Cluster {
 
     /// A transfer that was declined in the unproven end of the surviving log has expired. So may any of that
     /// time which has no outcome, and the audit holds the books to having no commit of it.
-    fn expect_revoked_denials(&mut self, exposure: &Exposure) {
+    fn expect_revoked_denials(&mut self, time: std::ops::Range<u64>) {
         let calls = &self.record.history.calls;
         let mut keys = BTreeSet::from_iter(
-            calls.iter().filter(|it| exposure.spans(it)).map(|it| it.key.clone()),
+            calls.iter().filter(|it| time.contains(&it.sent)).map(|it| it.key.clone()),
         );
         calls.iter().filter(|it| it.answer.is_final()).for_each(|it| _ = keys.remove(&it.key));
         self.record.note_lost_calls(|call| keys.contains(&call.key));
