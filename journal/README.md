@@ -36,6 +36,8 @@ Each file is named after its symptom.
 - [Reads that are exact in any order](design/reads-in-any-order.md)
 - [Backup](design/backup.md)
 - [The continuous archive](design/archive.md)
+- [The warm standby, and the time of a restore](design/standby.md)
+- [A base that outlasts its keeper](design/resumed-bases.md)
 - [Disks that forget what the archive has](design/forgotten-commits.md)
 - [A claim waits for a cut](design/held-claims.md)
 - [What the archive costs the main job](design/archive-cost.md)
@@ -51,6 +53,7 @@ Each file is named after its symptom.
 - [Chaos: the independent check](design/chaos.md)
 - [The client, and the HTTP API on top of it](design/client.md)
 - [One machine's clocks](design/clocks.md)
+- [Denials that only a forced election has proven](design/unproven-denials.md)
 - [What a replica spends on a commit](design/commit-cost.md)
 - [Storing each commit's history](design/commit-history.md)
 - [Commit](design/commit.md)
@@ -164,3 +167,4 @@ Each file is named after its symptom.
 - [What workers cost on a beat](design/workers-on-a-beat.md)
 - [A cheaper copy, and why it is not run in stages](design/copies-in-place.md)
 - [One layer of runtime calls for every language](design/runtime-by-name.md)
+- [Callers, parts of the feed, work on every entity, and the cards mix](design/round-payments.md)

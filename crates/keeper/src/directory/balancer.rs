@@ -9,8 +9,10 @@ use twinrun_proto::slots::{Slot, SlotMap};
 use twinrun_proto::view::{Change, View};
 use twinrun_proto::{Moment, NodeId, ShardId};
 
+use super::splits::Strains;
 use super::survey::{Census, Survey, Weights};
 use super::{Attendance, leaders, replicas, sizes};
+use crate::Tuning;
 
 /// A keeper that has not reported for this long is not counted on.
 const FRESH: Duration = Duration::from_millis(2500);
@@ -46,6 +48,7 @@ pub struct Balancer {
     uneven_turns: u32,
     /// How many replicas each shard is to have, and since when it has known that.
     size: (usize, Moment),
+    strains: Strains,
 }
 
 impl Balancer {
@@ -63,6 +66,7 @@ impl Balancer {
             slots,
             uneven_turns,
             size: (0, now),
+            strains: Strains::default(),
         }
     }
 
@@ -89,8 +93,8 @@ impl Balancer {
         self.censuses.insert(from, (census, now));
     }
 
-    /// `dead_after` is how long a keeper may be silent before its shards are given to others.
-    pub fn plan(&mut self, now: Moment, view: &View, dead_after: Duration) -> Vec<Change> {
+    pub fn plan(&mut self, now: Moment, view: &View, tuning: &Tuning) -> Vec<Change> {
+        let dead_after = tuning.keeper_dead_after;
         self.planned_at = now;
         self.censuses.retain(|node, _| view.nodes.contains_key(node));
         if self.size.0 != view.replica_count() {
@@ -125,6 +129,7 @@ impl Balancer {
         let is_informed = now - self.size.1 >= FRESH;
         let mut changes = if is_informed { sizes::plan(&mut survey, &weights) } else { Vec::new() };
         changes.extend(replicas::plan(&mut survey, &weights));
+        changes.extend(self.strains.plan(&survey, &tuning.split));
         let handovers = leaders::plan(&survey, &self.weights(view, LEADER_HISTORY));
         self.uneven_turns = if handovers.is_empty() { 0 } else { self.uneven_turns + 1 };
         if self.uneven_turns >= UNEVEN_TURNS {
@@ -190,10 +195,15 @@ mod tests {
         handovers: Vec<ShardId>,
         /// How many shards each keeper's disk could hold.
         disks: BTreeMap<NodeId, u64>,
+        are_lanes_strained: bool,
     }
 
     fn keeper(number: usize) -> Node {
         Node::named(&format!("keeper-{number}"), Role::Keeper)
+    }
+
+    fn impatient() -> Tuning {
+        Tuning { keeper_dead_after: FRESH, ..Tuning::default() }
     }
 
     impl Rig {
@@ -207,6 +217,7 @@ mod tests {
                 dead: Vec::new(),
                 handovers: Vec::new(),
                 disks: BTreeMap::new(),
+                are_lanes_strained: false,
             }
         }
 
@@ -216,13 +227,15 @@ mod tests {
         }
 
         fn run_with(&mut self, seconds: u32, load: impl Fn(ShardId, Moment) -> u32) -> usize {
-            let Self { balancer, view, dead, handovers, disks } = self;
+            let Self { balancer, view, dead, handovers, disks, are_lanes_strained } = self;
             let mut moves = 0;
             for _ in 0..seconds {
                 let now = balancer.planned_at + Duration::from_secs(1);
                 for &node in view.nodes.keys().filter(|node| !dead.contains(node)) {
                     let held = view.placement.iter().filter(|(_, it)| it.replicas.contains(&node));
                     let led = held.clone().filter(|(_, it)| it.preferred_node() == node);
+                    let strained = led.clone().filter(|_| *are_lanes_strained);
+                    let strained = strained.map(|(shard, _)| (*shard, None)).collect();
                     let leads = led.map(|(shard, _)| (*shard, load(*shard, now)));
                     let file_bytes: BTreeMap<_, _> = held
                         .clone()
@@ -239,6 +252,7 @@ mod tests {
                             is_fit: true,
                             voting,
                             leads: leads.collect(),
+                            strained,
                             disk,
                             file_bytes,
                             ..Census::default()
@@ -249,7 +263,7 @@ mod tests {
                     Change::Settle(ShardEpoch { shard, epoch: it.epoch })
                 };
                 let mut changes: Vec<_> = view.placement.iter().map(settle).collect();
-                changes.extend(balancer.plan(now, view, Duration::from_secs(120)));
+                changes.extend(balancer.plan(now, view, &Tuning::default()));
                 for change in changes {
                     moves += usize::from(matches!(change, Change::Move { .. }));
                     if let Change::Prefer { at, .. } = change {
@@ -297,6 +311,15 @@ mod tests {
         assert_eq!(rig.run(300, 0), 0);
         assert_eq!(rig.run(120, 20_000), 0);
         assert!(rig.run(60, 20_000) > 0);
+    }
+
+    #[test]
+    fn a_keeper_that_gets_less_done_with_full_lanes_is_given_no_more() {
+        for are_lanes_strained in [false, true] {
+            let mut rig = Rig { are_lanes_strained, ..Rig::new(6, 6, 12) };
+            let moves = rig.run_with(60, |shard, _| if shard.0 % 6 == 0 { 2000 } else { 20_000 });
+            assert_eq!(moves + rig.handovers.len() == 0, are_lanes_strained);
+        }
     }
 
     #[test]
@@ -380,7 +403,7 @@ mod tests {
             for node in (1..4).map(|it| keeper(it).id()) {
                 balancer.record(now, node, Census { is_fit: true, ..census.clone() });
             }
-            assert_eq!(!balancer.plan(now, &view, FRESH).is_empty(), moves, "{beginning:?}");
+            assert_eq!(!balancer.plan(now, &view, &impatient()).is_empty(), moves, "{beginning:?}");
         }
     }
 
@@ -399,7 +422,7 @@ mod tests {
             for node in (1..4).map(|it| keeper(it).id()) {
                 balancer.record(now, node, Census { is_fit: true, ..Census::default() });
             }
-            let plan = balancer.plan(now, &view, FRESH);
+            let plan = balancer.plan(now, &view, &impatient());
             let moves_child = |it: &_| matches!(it, Change::Move { at, .. } if at.shard == child);
             assert_eq!(plan.iter().any(moves_child), moves, "{backup:?}");
         }

@@ -117,6 +117,8 @@ pub struct Leader {
     has_logged_start: bool,
     /// Calls are admitted by the rows, so none is until the entry that has this doubt is applied.
     has_unapplied_doubt: bool,
+    /// The rows lack some of what it has logged, as when an entry waits for a state on the disk.
+    pub has_unapplied_entries: bool,
 }
 
 impl Leader {
@@ -162,6 +164,7 @@ impl Leader {
         let at_workers =
             if scheduler.are_workers_full() { Pressure::ShortOfCores } else { Pressure::None };
         let pressure = env.busy_share.pressure().max(at_workers);
+        cx.budget.load.stretch.note_shards(env.view.slots.count());
         if cx.budget.poll(cx.now(), pressure, backlog) {
             self.sends.warn_senders(cx.out);
         }
@@ -178,7 +181,7 @@ impl Leader {
         // An unproven view may be a rehearsal's, with splits and policies that nobody ordered here.
         if env.view_trust.is_trusted() {
             if !self.takeover.is_awaited {
-                self.splitter.poll(cx, &mut self.sends.outbox)?;
+                self.splitter.poll(cx, &mut self.sends.outbox, self.has_unapplied_entries)?;
             }
             self.effects.follow_rows(env, cx.tables)?;
             self.effects.poll(env, scheduler, cx.proposal, cx.out);
@@ -222,7 +225,7 @@ impl Leader {
         tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
-        self.sends.announce(unproven, out);
+        self.sends.announce(unproven, self.core.budget.load.stretch.allows_guesses(), out);
         if !self.is_work_held(env) {
             self.core.queues.dispatch(env, &mut self.core.budget, scheduler, tables)?;
         }

@@ -22,7 +22,16 @@ impl Leader {
     }
 
     pub fn load(&self) -> u32 {
-        self.core.budget.load.per_second()
+        self.core.budget.load.turns_per_second()
+    }
+
+    pub fn stretch(&self) -> f64 {
+        self.core.budget.load.stretch.factor()
+    }
+
+    /// Where the shard would best be split, unless a restore has yet to mark its open work.
+    pub fn best_cut(&self, env: &Env) -> Option<u16> {
+        self.splitter.best_cut(env).filter(|_| !self.takeover.is_awaited)
     }
 
     pub fn is_busy(&self) -> bool {

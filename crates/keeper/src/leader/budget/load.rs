@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use twinrun_proto::Moment;
 
+use super::stretch::Stretch;
 use crate::busy_share::Pressure;
 use crate::leader::timing::{LATE, LATE_WHILE_FULL, LOAD_WINDOW, OVERLOAD_AFTER};
 
@@ -32,13 +33,16 @@ const TIGHT_FLOOR_DIVISOR: usize = 64;
 const AVERAGED_WINDOWS: u32 = 32;
 
 pub struct Load {
+    pub stretch: Stretch,
     ceiling: usize,
     limit: usize,
     window: Window,
     quickest: Option<Duration>,
     /// A moving average of how much a window finishes.
     per_window: f64,
-    /// How many windows that covers. A new leader must not look idle, or the balancer moves others.
+    /// The same for the calls and the sends that end here, which are its thread's work.
+    turns_per_window: f64,
+    /// How many windows those cover. A new leader must not look idle, or the balancer moves others.
     averaged: u32,
     /// The pressure that made the last window late, if any did.
     late_for: Pressure,
@@ -52,6 +56,7 @@ pub struct Load {
 #[derive(Default)]
 struct Window {
     ends: Moment,
+    turns: u32,
     finished: u32,
     late: u32,
     /// How many of the late ones waited several times too long.
@@ -61,11 +66,13 @@ struct Window {
 impl Load {
     pub fn new(ceiling: usize) -> Self {
         Self {
+            stretch: Stretch::PLAIN,
             ceiling,
             limit: ceiling,
             window: Window::default(),
             quickest: None,
             per_window: 0.0,
+            turns_per_window: 0.0,
             averaged: 0,
             late_for: Pressure::None,
             at_receivers: (Pressure::None, Moment::default()),
@@ -85,6 +92,15 @@ impl Load {
     /// What this shard's senders should hear, as it cannot refuse their sends.
     pub fn news_for_senders(&self) -> Option<Pressure> {
         Some(self.late_for).filter(|it| *it != Pressure::None)
+    }
+
+    pub fn turns_per_second(&self) -> u32 {
+        (self.turns_per_window / LOAD_WINDOW.as_secs_f64()) as u32
+    }
+
+    #[inline]
+    pub fn note_turn(&mut self) {
+        self.window.turns += 1;
     }
 
     /// A receiver repeats its news in each of its windows.
@@ -115,14 +131,18 @@ impl Load {
             return false;
         }
         let next = Window { ends: now + LOAD_WINDOW, ..Window::default() };
-        let Window { finished, late, very_late, .. } = mem::replace(&mut self.window, next);
+        let Window { turns, finished, late, very_late, .. } = mem::replace(&mut self.window, next);
         self.averaged = AVERAGED_WINDOWS.min(self.averaged + 1);
         self.per_window += (f64::from(finished) - self.per_window) / f64::from(self.averaged);
+        self.turns_per_window +=
+            (f64::from(turns) - self.turns_per_window) / f64::from(self.averaged);
 
         let is_late = late * LATE_ONE_IN > finished;
         self.late_for = if is_late { own } else { Pressure::None };
         let pressure = own.max(self.pressure_at_receivers(now));
-        self.late_after = if pressure == Pressure::FullLane { LATE_WHILE_FULL } else { LATE };
+        self.stretch.end_window(pressure);
+        let late_after = if pressure == Pressure::FullLane { LATE_WHILE_FULL } else { LATE };
+        self.late_after = late_after + self.stretch.added_wait();
         let grown = self.limit + self.limit.div_ceil(16);
         // A limit that is in use has been lowered for an overload that is still on.
         let is_shedding = self.limit < self.ceiling && open > self.limit / 2;
@@ -242,6 +262,15 @@ mod tests {
         assert_eq!(limit_under(2000, network, refusing(Pressure::ShortOfCores)), 256);
         assert_eq!(limit_under(2000, network, refusing(Pressure::None)), 1024);
         assert_eq!(limit_under(2000, network, |_, _| Pressure::FullLane), 1024);
+    }
+
+    #[test]
+    fn a_full_lane_among_many_shards_keeps_enough_open_for_its_longer_beats() {
+        let limit = limit_under(50_000, Duration::from_millis(1), |load, now| {
+            load.stretch.note_shards(24);
+            refusing(Pressure::FullLane)(load, now)
+        });
+        assert!((4000..6000).contains(&limit), "{limit}");
     }
 
     #[test]

@@ -59,6 +59,8 @@ pub struct Splitter {
     cancelled: Option<Cancellation>,
     /// `NEVER` while no split concerns this shard.
     step_at: Moment,
+    /// The rows have not been seen to have its last step.
+    has_stepped: bool,
     /// The version of the view that it last looked at.
     seen: Option<u64>,
     /// How often it has told the directory how the present split has ended.
@@ -84,8 +86,6 @@ struct Surroundings<'a> {
     now: Moment,
     view: &'a View,
     tuning: &'a Tuning,
-    /// How many busy shards this keeper has the cores to lead.
-    threads: usize,
     /// A forced recovery may have taken the shard back to before a split whose child has served.
     may_have_lost_handover: bool,
 }
@@ -96,7 +96,6 @@ impl<'a> Surroundings<'a> {
             now: cx.now(),
             view: &cx.env.view,
             tuning: &cx.env.config.tuning,
-            threads: cx.env.config.router.most_leaders(),
             may_have_lost_handover: cx.queues.loans.may_have_lost_handover(),
         }
     }
@@ -117,6 +116,7 @@ impl Splitter {
             shown: None,
             cancelled: None,
             step_at: now,
+            has_stepped: false,
             seen: None,
             reports: 0,
             rests_until: now,
@@ -223,7 +223,13 @@ impl Splitter {
         self.start.note_charter(charter);
     }
 
-    pub fn poll(&mut self, cx: &mut Context, outbox: &mut Outbox) -> Result<(), Damaged> {
+    /// Each step is chosen by the rows, so it waits while they may lack the last one.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        outbox: &mut Outbox,
+        are_rows_behind: bool,
+    ) -> Result<(), Damaged> {
         let it = &Surroundings::of(cx);
         let Context { tables, proposal, out, .. } = cx;
         if self.is_ending() {
@@ -236,10 +242,18 @@ impl Splitter {
         if self.owned.is_none() && self.copier.must_clear(tables)? {
             self.step_at = self.step_at.min(it.now + SPLIT_STEP);
         }
+        if are_rows_behind && self.has_stepped {
+            if self.step_at <= it.now {
+                self.step_at = it.now + SPLIT_STEP;
+            }
+            return Ok(());
+        }
+        self.has_stepped = false;
         let is_news = self.seen.replace(it.view.version) != Some(it.view.version);
         if it.now < self.step_at && !(is_news && self.step_at == Moment::NEVER) {
             return Ok(());
         }
+        self.has_stepped = true;
         let (splitting, ordered) = (tables.get(&SplittingKey)?, it.view.split());
         let own = ordered.filter(|split| split.parent == self.shard);
         let is_parent = splitting.is_some() || own.is_some();
@@ -295,18 +309,28 @@ impl Splitter {
         self.step_at
     }
 
+    /// Where a split would best share the load, if one may begin and would be any relief.
+    pub fn best_cut(&self, env: &Env) -> Option<u16> {
+        let owned = self.splittable(env.now.moment, &env.view);
+        self.hot.best_cut(owned.filter(|_| self.is_sure_of_slots(env))?)
+    }
+
+    fn splittable(&self, now: Moment, view: &View) -> Option<SlotRange> {
+        self.owned.filter(|_| view.split().is_none() && now >= self.rests_until)
+    }
+
     /// For idle keepers, only one of the widest shards splits, which keeps the shards alike.
     fn consider(
         &mut self,
         it: &Surroundings,
         tables: &mut Tables,
     ) -> Result<Option<Change>, Damaged> {
-        let Surroundings { view, threads, .. } = it;
+        let Surroundings { view, .. } = it;
         let keepers = view.with_role(Role::Keeper).filter(|(id, _)| !view.draining.contains(id));
         let (keepers, shards) = (keepers.count(), usize::from(view.slots.count()));
         let widths = view.slots.shards().filter_map(|shard| view.slots.range_of(shard));
         let widest = widths.map(SlotRange::count).max().unwrap_or(0);
-        let owned = self.owned.filter(|_| view.split().is_none() && it.now >= self.rests_until);
+        let owned = self.splittable(it.now, view);
         // The other half's rows would make a shard that has just split look as large as before.
         let (state_bytes, divisible_bytes) = match tables.surplus()? {
             Some(_) => (0, 0),
@@ -317,7 +341,6 @@ impl Splitter {
             state_bytes,
             divisible_bytes,
             has_idle_keepers: shards < keepers && 4 * owned.count() > 3 * widest,
-            has_idle_threads: shards < keepers * threads,
         });
         Ok(self.hot.judge(it.now, &it.tuning.split, conditions).map(|offset| {
             tracing::info!(shard = %self.shard, offset, "a shard asks to be split");
