@@ -6,6 +6,7 @@ mod distant_timers;
 mod feed_gaps;
 mod forks;
 mod forwarding;
+mod indexes;
 mod reruns;
 
 use std::collections::{BTreeMap, VecDeque};
