@@ -53,5 +53,6 @@ The host gave the cluster no more than that, so 60,000 a second is not shown. At
 
 ## What is left
 
+- The crossing test of a promotion failed in 3 runs at a load average of about 700, whose messages were lost. It passed 13 other times, twice with two runs on one core.
 - Each keeper's standby holds all shards, so the data must fit one machine.
 - A promotion loads a base if the very last cut is damaged, or if a running cluster is fenced during a split's fork.

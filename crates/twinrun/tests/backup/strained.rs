@@ -55,10 +55,9 @@ fn a_base_keeps_its_finished_shards_when_its_keeper_is_killed() {
     let dir = tempfile::tempdir().unwrap();
     let [disks, archive, new] = ["old", "archive", "new"].map(|it| dir.path().join(it));
     let site = Site::start(&disks, |it| it.shards = Some(8));
-    // These cannot be compressed, so each shard takes a while at a megabyte a second.
+    // Each shard then takes a while at a megabyte a second.
     for nth in 0..160 {
-        let noise = String::from_iter((0..2000).map(|_| format!("{:016x}", rand::random::<u64>())));
-        site.invoke(&format!("person/{nth} register"), "k", serde_json::json!(noise));
+        site.invoke(&format!("account/{nth} pad"), "k", serde_json::json!(64_000));
     }
     drop(site);
     fs::create_dir(&archive).unwrap();
