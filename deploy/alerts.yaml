@@ -156,7 +156,7 @@ groups:
         expr: sum(twinrun_shards_with_stopped_sends) > 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "A handler's sends multiply, and are stopped"}
+        annotations: {summary: "Stored sends have filled their quota, and work waits or is refused"}
 
       - alert: ArchiveDamaged
         expr: max(twinrun_archive_damaged_spans) > 0

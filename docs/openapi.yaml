@@ -595,6 +595,38 @@ paths:
       security: *admin
       parameters: *pausable
       responses: *pausedHandlers
+  /v1/sends/quota:
+    get:
+      operationId: getSendQuota
+      summary: How much one shard may store for one handler, service or other shard
+      responses: &sendQuota
+        '200':
+          description: The quota
+          content:
+            application/json:
+              schema: &sendQuotaSetting
+                type: object
+                required: [bytes]
+                additionalProperties: false
+                properties:
+                  bytes:
+                    type: integer
+                    minimum: 65536
+                    maximum: 1099511627776
+                    description: Each send counts in steps of 512 bytes. Sends that would add to half of it wait, and calls that would add to all of it get 429
+        default: *problem
+    post:
+      operationId: setSendQuota
+      summary: Change the quota of stored sends
+      security: *admin
+      parameters:
+        - $ref: '#/components/parameters/revision'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: *sendQuotaSetting
+      responses: *sendQuota
   /v1/retention:
     get:
       operationId: getRetention

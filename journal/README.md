@@ -100,6 +100,8 @@ Each file is named after its symptom.
 - [What a move does to elections](design/moves-and-elections.md)
 - [The whole cluster on one host](design/one-host.md)
 - [One budget for a shard's work](design/budget.md)
+- [One quota for stored sends](design/send-quota.md)
+- [Rebuilding off the lanes, and full disks](design/rebuilds-and-full-disks.md)
 - [Refusing an overload](design/overload.md)
 - [Prior work: what we take and what we reject](design/prior-work.md)
 - [One path for everything that leaves a shard](design/proofs.md)

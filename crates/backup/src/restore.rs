@@ -101,6 +101,7 @@ impl Backup {
         view.place_restored(self.manifest.shards());
         view.paused_handlers = self.manifest.paused_handlers.clone();
         view.inherit_retention(self.manifest.retention);
+        view.inherit_send_quota(self.manifest.send_quota);
         view.services = self.manifest.services.clone();
         view.note_restore(kind);
         view.pause_all_services();

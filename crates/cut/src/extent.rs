@@ -60,7 +60,7 @@ impl Extent {
         let (view, split, cut) = (&self.view, self.split, self.fit(surveys)?);
         // The view may be of any age, but every shard has logged each change that was confirmed.
         let logged = cut.surveys().iter().filter_map(|survey| survey.policies.as_ref());
-        let Policies { services, paused_handlers, retention, .. } =
+        let Policies { services, paused_handlers, retention, send_quota, .. } =
             logged.fold(Policies::of(view), Policies::merged_with);
 
         let manifest = Manifest {
@@ -69,6 +69,7 @@ impl Extent {
             salt: view.beginning.salt(),
             may_have_padded_keys: view.beginning.may_have_padded_keys(),
             retention,
+            send_quota,
             taken,
             copies: view.shape.copies,
             slots: view.slots.clone(),

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinrun_net::files;
 use twinrun_proto::effect::Salt;
+use twinrun_proto::quota::SendQuota;
 use twinrun_proto::retention::Retention;
 use twinrun_proto::slots::{SlotMap, Split};
 use twinrun_proto::view::ServicePolicy;
@@ -43,6 +44,9 @@ pub struct Manifest {
     /// Formats 1 to 4 have none.
     #[serde(default, skip_serializing_if = "Retention::is_default")]
     pub retention: Retention,
+    /// Release 0.6 and earlier wrote none.
+    #[serde(default, skip_serializing_if = "SendQuota::is_default")]
+    pub send_quota: SendQuota,
     /// The seal of each shard's head. One more than `slots` has is that of a started child or a spare.
     pub heads: Vec<Seal>,
 }
@@ -118,6 +122,7 @@ impl From<Format1> for Manifest {
             may_have_padded_keys: true,
             paused_handlers: BTreeSet::new(),
             retention: Retention::default(),
+            send_quota: SendQuota::default(),
             taken,
             copies: shape.copies,
             slots,

@@ -177,8 +177,8 @@ impl Page {
         let help = "Replicas and stray folders whose files may have a deleted entity past its time";
         let folders = lanes.iter().flat_map(|lane| &lane.unerased_folders).count() as u64;
         self.gauge("late_erasures", help, [(None, count(&|it| it.is_erasure_late) + folders)]);
-        let help = "Shards that it leads which have stopped a handler's sends, as they multiply";
-        let stopped = count(&|replica| !replica.stopped_handlers.is_empty());
+        let help = "Shards that it leads in which the quota of stored sends stops work";
+        let stopped = count(&|replica| !replica.over_quota.is_empty());
         self.gauge("shards_with_stopped_sends", help, [(None, stopped)]);
         let open = replicas.iter().map(|replica| replica.open).sum();
         self.gauge("open_invocations", "Invocations that are queued or running", [(None, open)]);

@@ -125,6 +125,11 @@ pub(crate) async fn run(
             admin.pause_handler(&name, is_paused).await.map_err(Problem::of_policy)?;
             json!({"paused": admin.directory_view().await?.paused_handlers})
         }
+        Command::SendQuota => json!(admin.send_quota().await?),
+        Command::SetSendQuota => {
+            admin.set_send_quota(request.json()?).await?;
+            json!(admin.send_quota().await?)
+        }
         Command::Retention => json!(admin.retention_report().await?),
         Command::SetRetention => json!(admin.set_retention(request.json()?).await?),
         Command::Revision => json!({"revision": admin.current_policies().await?.revision}),

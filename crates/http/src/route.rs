@@ -64,6 +64,8 @@ pub(crate) enum Command {
     Settle(EffectKey),
     Sends,
     Intervene(SendId, SendAction),
+    SendQuota,
+    SetSendQuota,
     Timers,
     Audit,
     PausedHandlers,
@@ -221,6 +223,8 @@ impl Command {
                 Self::Intervene(identify(id)?, SendAction::Discard)
             }
             ("POST", ["sends", id, "retry"]) => Self::Intervene(identify(id)?, SendAction::Retry),
+            ("GET", ["sends", "quota"]) => Self::SendQuota,
+            ("POST", ["sends", "quota"]) => Self::SetSendQuota,
             ("GET", ["timers"]) => Self::Timers,
             ("GET", ["audit"]) => Self::Audit,
             ("GET", ["handlers"]) => Self::PausedHandlers,
@@ -261,6 +265,7 @@ impl Command {
             self,
             PauseHandler(..)
                 | SetRetention
+                | SetSendQuota
                 | SetService(_)
                 | Quarantine(_)
                 | Release(_)
@@ -276,11 +281,11 @@ impl Command {
         match self {
             Placement(_) | Cluster | Effects | Effect(_) | Sends | Timers | PausedHandlers
             | Services | Divergences | Divergence(_) | SavedDivergence(_) | Machines
-            | Machine(_) | Builds | Retention => Scope::Read,
+            | Machine(_) | Builds | Retention | SendQuota => Scope::Read,
             Audit => Scope::Feed,
             Settle(_) | Intervene(..) | PauseHandler(..) | SetService(_) | Quarantine(_)
             | Release(_) | ClearAlarm | Activate(_) | Try(_) | RollBack(_) | Faults | Inject
-            | ClearFaults | Revision | SetRetention => Scope::Admin,
+            | ClearFaults | Revision | SetRetention | SetSendQuota => Scope::Admin,
         }
     }
 }

@@ -481,8 +481,8 @@ pub struct ShardStatus {
     pub are_calls_paused: bool,
     /// Its files may still have a deleted entity, although the time for its erasure is up.
     pub is_erasure_late: bool,
-    /// It leads, and starts no background send of these handlers, as they have multiplied up to the cap.
-    pub stopped_handlers: Vec<Name>,
+    /// It leads, and refuses calls or holds sends, as the quota is used up for these handlers, services or shards.
+    pub over_quota: Vec<Name>,
 }
 
 impl ShardStatus {

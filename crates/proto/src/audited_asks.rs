@@ -115,6 +115,7 @@ fn of_change(change: &Change) -> Option<Description> {
             set.as_object_mut().into_iter().for_each(|it| it.retain(|_, value| !value.is_null()));
             ("retention.edit", json!({"set": set}))
         }
+        SetSendQuota(quota) => ("send.quota", json!(quota)),
         PauseHandler { name, is_paused: true } => ("handler.pause", json!({"handler": name})),
         PauseHandler { name, is_paused: false } => ("handler.resume", json!({"handler": name})),
         Remove(name) => ("node.remove", json!({"node": name})),

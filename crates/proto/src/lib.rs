@@ -60,6 +60,7 @@ pub mod positions;
 mod prefetch;
 pub mod proof;
 pub mod quorum;
+pub mod quota;
 pub mod reach;
 pub mod request;
 pub mod request_tail;

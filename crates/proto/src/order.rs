@@ -47,6 +47,7 @@ pub enum Subject {
     Loss,
     /// Has the revision of the last loss after which an operator has accepted undated keys.
     UndatedKeys,
+    SendQuota,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -113,6 +114,7 @@ impl Subject {
                 | Self::Declaration(_)
                 | Self::Loss
                 | Self::UndatedKeys
+                | Self::SendQuota
         )
     }
 
@@ -170,6 +172,7 @@ impl Change {
                 | Self::Force(..)
                 | Self::EditRetention(_)
                 | Self::NoteLoss
+                | Self::SetSendQuota(_)
         )
     }
 }
@@ -188,6 +191,7 @@ impl fmt::Display for Subject {
             Self::Builds => f.write_str("the choice of builds"),
             Self::Retention | Self::UndatedKeys => f.write_str("the retention policy"),
             Self::Archive => f.write_str("the archive"),
+            Self::SendQuota => f.write_str("the quota of stored sends"),
             Self::Splits => f.write_str("the order to split"),
         }
     }

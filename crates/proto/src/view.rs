@@ -18,6 +18,7 @@ use crate::effect::Salt;
 use crate::evidence::Evidence;
 use crate::order::{Order, Policies, Revisions, ServiceEdit, Subject};
 use crate::outcome::AttemptId;
+use crate::quota::SendQuota;
 use crate::retention::{Retention, RetentionEdit};
 use crate::slots::{Cancellation, SlotMap, Split, SplitOrder};
 use crate::timeline::{Beginning, RestoreId};
@@ -90,6 +91,9 @@ pub struct Added {
     /// Those that have been on trial beside the active build. It is written with the incoming build.
     #[serde(skip)]
     pub tried_builds: BTreeSet<BuildId>,
+    /// It is written after those, and only if it has a revision.
+    #[serde(skip)]
+    pub send_quota: SendQuota,
 }
 
 /// A shard's placement as of one epoch. A change that was decided on an earlier one is refused.
@@ -291,6 +295,7 @@ pub enum Change {
         at: ShardEpoch,
         replicas: Replicas,
     },
+    SetSendQuota(SendQuota),
 }
 
 impl ServicePolicy {
@@ -346,6 +351,15 @@ impl View {
         self.retention = Retention { archive: false, archive_id: None, ..retention };
         // Policies carry their retention only if they list it as changed.
         self.added.revisions.recent.insert(Subject::Retention, 0);
+    }
+
+    /// The same for the quota of stored sends.
+    pub fn inherit_send_quota(&mut self, quota: SendQuota) {
+        self.added.send_quota = quota;
+        self.added
+            .revisions
+            .recent
+            .extend((!quota.is_default()).then_some((Subject::SendQuota, 0)));
     }
 
     /// As [`View::founding`], for shards that may have split already, as those of a backup.

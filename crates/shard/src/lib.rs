@@ -70,7 +70,8 @@ use output::Output;
 pub use output::{Answer, AnyStatement, AttemptResult, Lost, Note};
 pub use sum::Sum;
 pub use tables::{
-    AwaitingStates, FoundBase, Portion, RangeFetch, Tables, WARM_KEYS, decode_state, due_buckets,
+    Addressee, AwaitingStates, FoundBase, Portion, RangeFetch, Tables, WARM_KEYS, decode_state,
+    due_buckets, stored_bytes,
 };
 pub use tally::{Tally, TermEnds};
 use twinrun_proto::disk::{Damaged, LogId, Store, StoreFork};

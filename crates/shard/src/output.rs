@@ -180,29 +180,10 @@ pub enum SendNote {
     Ended(SendId),
     /// A send to this shard has stepped aside.
     Parked(SendId),
-    /// A send that no client waits for has made more.
-    Relayed(Offspring),
-    /// One of those, with the kinds of the handlers that it is from and for.
-    Sent { by: Seal, to: Seal, bytes: usize },
-    /// A send that no client waits for has cancelled a timer.
-    Cancelled { by: Seal },
-    /// Such a send has issued effects, with outcome handlers of these kinds.
-    Issued { by: Seal, to: Vec<Seal> },
     /// This entity's parked sends should be tried at once.
     Retry(Entity),
     /// An operator wants this parked send tried at once.
     RetryOne(SendId),
-}
-
-/// The sends that some sends have made.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Offspring {
-    /// How many are due within a second, and how many later.
-    pub soon: usize,
-    pub later: usize,
-    /// How many have no delay, and are for another handler than the one that made them.
-    pub passed_on: usize,
-    pub bytes: usize,
 }
 
 impl From<SendNote> for Note {

@@ -10,7 +10,6 @@ use twinrun_proto::client::Sends;
 use twinrun_proto::commits::Cause;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::effect::{EffectKey, Ruling};
-use twinrun_proto::encoded_request::EncodedRequest;
 use twinrun_proto::outcome::{Ending, Execution, Member, Outcome, Outgoing, Refusal};
 use twinrun_proto::proof::{Concluded, Conclusion, End};
 use twinrun_proto::reach::HandlerId;
@@ -18,7 +17,7 @@ use twinrun_proto::request::Purpose;
 use twinrun_proto::timer::TimerId;
 use twinrun_proto::version::Version;
 use twinrun_proto::view::Shape;
-use twinrun_proto::{BuildId, Entity, Seal, ShardId, codec};
+use twinrun_proto::{BuildId, Seal, ShardId, codec};
 
 use crate::address::EntityRef;
 use crate::admitted::Admitted;
@@ -26,7 +25,7 @@ use crate::context::{Context, Halt, ensure};
 use crate::effects::Effects;
 use crate::entry::Attestors;
 use crate::in_place::{CommitRef, Committed, SubjectRef, TurnRef};
-use crate::output::{AnyStatement, Offspring, SendNote};
+use crate::output::AnyStatement;
 use crate::rows::{DelegationKey, KeyRow, decode};
 use crate::sends::{Inbox, Outbox, Received, Timers, refusal, sends_of, timers};
 use crate::tables::State;
@@ -261,8 +260,6 @@ impl<'e> Turns<'_, 'e> {
     ) -> Result<Undelayed, Damaged> {
         let (from, is_direct, mut undelayed) =
             (by.subject.entity.name, by.send.is_none(), Undelayed::new());
-        let mut made = Offspring::default();
-        let is_relay = self.note_offspring(by, from, commit)?;
         let cause = match cause {
             Some(it) if it.rerun.is_some() && acts(by, commit) => Some(it.after_acting()),
             _ => cause,
@@ -276,55 +273,13 @@ impl<'e> Turns<'_, 'e> {
                 }
                 let id = TimerId::new(by.subject.seal, place);
                 timers.set(self.cx, by.entity(), cause, (id, send), commit.record.at)?;
-            }
-            let is_soon = send.delay.is_none_or(|delay| delay.as_secs() == 0);
-            made.soon += usize::from(is_soon);
-            made.later += usize::from(!is_soon);
-            let is_to_itself =
-                send.handler == commit.handler && Entity::kind_of(send.to) == Entity::kind_of(from);
-            made.passed_on += usize::from(send.delay.is_none() && !is_to_itself);
-            made.bytes += send.encoded.len();
-            if send.delay.is_some() {
                 continue;
             }
             let write = |out: &mut _| send.put_pending(from, cause, is_direct, out);
             let id = self.outbox.post_encoded(self.cx, send.to, write)?;
             undelayed.push((id.stream.to, id.position));
         }
-        if made.bytes > 0 && is_relay {
-            self.cx.output.note(SendNote::Relayed(made));
-        }
         Ok(undelayed)
-    }
-
-    /// Tells the leader what a send that no client waits for has led to, by a commit to this entity.
-    /// Returns false if the invocation is no such send.
-    #[inline]
-    pub fn note_offspring(
-        &mut self,
-        of: &Admitted,
-        entity: &str,
-        commit: &CommitRef,
-    ) -> Result<bool, Damaged> {
-        let Some(relay) = of.send.as_ref().filter(|it| !it.send.is_direct) else {
-            return Ok(false);
-        };
-        let by = || EncodedRequest::kind_by_name(relay.send.to, relay.send.handler);
-        for send in commit.sends {
-            let is_cancellation = send.delay.is_some()
-                && decode::<Outgoing>(send.encoded)?.cancelled_timer().is_some();
-            let (by, to) = (by(), EncodedRequest::kind_by_name(send.to, send.handler));
-            self.cx.output.note(match is_cancellation {
-                true => SendNote::Cancelled { by },
-                false => SendNote::Sent { by, to, bytes: send.encoded.len() },
-            });
-        }
-        let issued = commit.effects_and_findings.as_deref();
-        if let Some((effects, _)) = issued.filter(|(effects, _)| !effects.is_empty()) {
-            let to = effects.iter().map(|it| EncodedRequest::kind_by_name(entity, &it.on_outcome));
-            self.cx.output.note(SendNote::Issued { by: by(), to: to.collect() });
-        }
-        Ok(true)
     }
 
     #[cold]

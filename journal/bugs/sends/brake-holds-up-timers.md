@@ -21,3 +21,5 @@ That takes a send's generation, which its stored form lacks.
 **Tests.** `a_batch_of_timers_that_each_pay_two_others_is_not_slowed`. `a_huge_batch_of_timers_with_two_sends_each_holds_up_no_other_timer` is expected to fail.
 
 **In 0.5** each handler has [a line of its own](../../design/budget.md), so other handlers' timers no longer wait, and that test passes. The batch itself is still slowed.
+
+**In 0.7** [one quota](../../design/send-quota.md) has replaced all this, and its tests are in `testing/sim/tests/cases/quota.rs`.

@@ -35,3 +35,5 @@ A cycle by way of atomic calls, postings or [outcomes](sends-double-by-calls-and
 **Tests.** `sends_that_double_stop_growing` and the five around it in `testing/sim/tests/cases/rooms.rs`, and those of `multipliers.rs`.
 The first was an expected failure that wanted a stop one second after the slowing. It now waits for the cap, and tries five handlers on one shard and on three.
 `known_issue_sends_that_double_between_two_entities_of_different_shards_stop_growing` and the test after it are expected to fail.
+
+**In 0.7** [one quota](../../design/send-quota.md) has replaced all this, and its tests are in `testing/sim/tests/cases/quota.rs`.

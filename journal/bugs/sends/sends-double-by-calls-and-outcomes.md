@@ -27,3 +27,5 @@ A new leader must run through the sends that it inherits before it can tell a cy
 
 **Tests.** `sends_that_double_by_way_of_atomic_calls_are_stopped`, `sends_that_double_by_way_of_outcomes_are_stopped` and `a_batch_of_payouts_whose_outcomes_report_back_is_never_stopped` in `testing/sim/tests/cases/rooms.rs`.
 `effects_count_only_for_the_runs_that_outcomes_have_led_to` in `multipliers.rs` has six cycles and ten sound programs, and the expected failure after it shows what is left.
+
+**In 0.7** [one quota](../../design/send-quota.md) has replaced all this, and its tests are in `testing/sim/tests/cases/quota.rs`.

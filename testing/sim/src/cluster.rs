@@ -118,6 +118,7 @@ impl Cluster {
                 founding.placement[&twinrun_proto::ShardId(0)].clone(),
             );
         }
+        founding.inherit_send_quota(plan.send_quota);
         let founding = view.unwrap_or(Arc::new(founding));
         let keepers = names("keeper", plan.keepers).map(|name| {
             Keeper::new(world.add_host(name, plan.most_lanes), Faults::new(world.dice.random()))

@@ -75,6 +75,7 @@ fn matter(change: &Change) -> Option<Name> {
             Some("undated keys".into())
         }
         Change::EditRetention(_) => Some("retention".into()),
+        Change::SetSendQuota(_) => Some("quota".into()),
         Change::NoteLoss => Some("loss".into()),
         _ => None,
     }
@@ -124,6 +125,7 @@ impl Cluster {
                 Change::EditRetention(edit) => {
                     edit.applied_to(view.retention) == Ok(view.retention)
                 }
+                Change::SetSendQuota(quota) => view.added.send_quota == *quota,
                 _ => true,
             };
             if !is_in_force {

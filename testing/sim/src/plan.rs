@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use twinrun_keeper::{SplitLimits, Tuning};
 use twinrun_proto::Name;
+use twinrun_proto::quota::SendQuota;
 use twinrun_proto::view::Shape;
 
 use crate::workload::Kind;
@@ -53,6 +54,8 @@ pub struct Plan {
     pub cut_every: Duration,
     pub base_every: Duration,
     pub tuning: Tuning,
+    /// That of the founding view.
+    pub send_quota: SendQuota,
     /// A message's way from one machine to another.
     pub latency: Duration,
     /// Delays stay within a tenth of their typical length, and have no long tail.
@@ -105,6 +108,7 @@ impl Plan {
             base_every: Duration::from_secs(86_400),
             // Scripts get a replica to copy a snapshot by keeping it away.
             tuning: Tuning { log_hold_time: Duration::ZERO, ..Tuning::default() },
+            send_quota: SendQuota::default(),
             latency: Duration::from_micros(500),
             is_steady: false,
             batching: Duration::ZERO,
@@ -131,6 +135,7 @@ impl Plan {
         let plan = Self {
             cut_every: Duration::from_millis(pick(dice, &[200, 1000, 1000])),
             base_every: Duration::from_secs(pick(dice, &[20, 86_400])),
+            send_quota: send_quota(self.seed),
             ..self
         };
         let has_disaster = !plan.loses_commits && dice.random();
@@ -237,6 +242,11 @@ impl Plan {
         let is_failover = |trouble| Trouble::FAILOVERS.contains(trouble);
         !self.troubles.is_empty() && self.troubles.iter().all(is_failover)
     }
+}
+
+/// In some seeds a few sends fill it, although no operator could set so little.
+fn send_quota(seed: u64) -> SendQuota {
+    if seed % 11 == 10 { SendQuota { bytes: 8 << 10 } } else { SendQuota::default() }
 }
 
 /// Most timers are distant. The seeds with the longest delay load them well ahead of their time.

@@ -262,7 +262,7 @@ impl Cluster {
         cluster.warnings.extend(lanes().any(|it| it.awaits_worker).then(|| AWAITS_WORKER.into()));
         cluster.warnings.extend(paused_calls(lanes()));
         cluster.warnings.extend(undated_keys_in_doubt(view));
-        cluster.warnings.extend(stopped_handlers(lanes()));
+        cluster.warnings.extend(used_quotas(lanes()));
         cluster.warnings.extend(view.alarm.as_ref().map(|alarm| alarm.message.clone()));
         cluster
     }
@@ -399,13 +399,13 @@ fn undated_keys_in_doubt(view: &View) -> Option<String> {
     })
 }
 
-fn stopped_handlers<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> Vec<String> {
-    let names = lanes.flat_map(|lane| &lane.shards).flat_map(|it| &it.stopped_handlers);
+fn used_quotas<'a>(lanes: impl Iterator<Item = &'a LaneStatus>) -> Vec<String> {
+    let names = lanes.flat_map(|lane| &lane.shards).flat_map(|it| &it.over_quota);
     let warning = |name| {
         format!(
-            "the sends of {name} multiply, and are stopped before they fill the memory; none is \
-             lost; run `twinrun handler pause {name}`, correct the handler if it is wrong, and run \
-             `twinrun handler resume {name}`, which lets twice as many wait"
+            "what is stored for {name} has filled its quota, so work that adds to it waits or gets \
+             429; nothing is lost; end its pause or outage, correct a handler whose sends multiply, \
+             or raise the quota with `twinrun sends quota`"
         )
     };
     BTreeSet::from_iter(names).into_iter().map(warning).collect()
@@ -585,7 +585,7 @@ mod tests {
             restorable: None,
             are_calls_paused: false,
             is_erasure_late: false,
-            stopped_handlers: Vec::new(),
+            over_quota: Vec::new(),
             needs_restore: false,
             is_base_late: false,
             archive_wait: None,

@@ -7,6 +7,7 @@ use twinrun_proto::admin::{
 };
 use twinrun_proto::lists::List;
 use twinrun_proto::names::check_handler_name;
+use twinrun_proto::quota::SendQuota;
 use twinrun_proto::stream::{PendingSend, SendId};
 use twinrun_proto::view::Change;
 use twinrun_proto::{Entity, Name, Sealed};
@@ -111,6 +112,15 @@ impl Admin {
         };
         let order = ShardAsk::Intervene(Sealed::new(Intervention { id, action, by, note }));
         self.ask_family(receiver.root, order).await?.map(drop).ok_or_else(missing)
+    }
+
+    pub async fn send_quota(&self) -> Result<SendQuota, Error> {
+        Ok(self.directory_view().await?.added.send_quota)
+    }
+
+    /// Returns once every shard has logged it.
+    pub async fn set_send_quota(&self, quota: SendQuota) -> Result<(), Error> {
+        self.change(Change::SetSendQuota(quota.checked().map_err(Error::bad_request)?)).await
     }
 
     /// `name` is `type/handler`. A pause of a name that the workers lack is kept, and gives `NotFound`.

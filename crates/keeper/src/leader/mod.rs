@@ -81,7 +81,7 @@ use twinrun_shard::{Applied, Tables};
 use self::admission::Admission;
 pub use self::admission::EntityAsk;
 use self::background::Background;
-use self::budget::SendBacklog;
+pub use self::budget::Fills;
 use self::context::Core;
 pub use self::effects::Backlog;
 use self::effects::Effects;
@@ -154,20 +154,15 @@ impl Leader {
             let reason = "too many calls wait for entities that are held or slow";
             cx.turn_away_for_now(id, reason.into());
         }
-        let Sends { inbox, outbox, .. } = &self.sends;
-        let backlog = || SendBacklog {
-            effects: self.effects.claims.count(),
-            ..inbox.backlog()
-                + outbox.backlog()
-                + SendBacklog::of(self.background.timers.backlog(), 0)
-        };
         let at_workers =
             if scheduler.are_workers_full() { Pressure::ShortOfCores } else { Pressure::None };
         let pressure = env.busy_share.pressure().max(at_workers);
         cx.budget.load.stretch.note_shards(env.view.slots.count());
-        if cx.budget.poll(cx.now(), pressure, backlog) {
-            self.sends.warn_senders(cx.out);
-        }
+        cx.budget.poll(cx.now(), pressure);
+        let lacks_memory =
+            env.memory.stays_exceeded() || cx.now() < cx.budget.peer_lacks_memory_until;
+        let (shard, policy) = (cx.proposal.shard, cx.queues.view.added.send_quota.bytes);
+        cx.budget.quota.poll(env.now.moment, shard, policy, lacks_memory, cx.tables)?;
         if !std::mem::take(&mut self.has_unapplied_doubt) {
             self.admission.poll(cx, scheduler)?;
         }
@@ -270,7 +265,7 @@ impl Leader {
             self.sends.next_wake(now),
             self.sharing.next_wake(&self.waits.for_shared, &queues.shared.room),
             self.background.next_wake(env, may_work),
-            budget.brake.next_wake(),
+            budget.quota.next_wake(now),
             if env.view_trust.is_trusted() { by_view } else { Moment::NEVER },
         ];
         wakes.into_iter().fold(Moment::NEVER, Moment::min)
@@ -279,7 +274,6 @@ impl Leader {
     fn follow_policies(&mut self, env: &Env) {
         self.policies.follow_recovery(self.core.queues.loans.awaits_hold());
         if let Some(view) = self.policies.changed_view(env) {
-            self.core.budget.brake.multipliers.follow_pauses(&self.core.queues.view, &view);
             self.core.queues.follow(view.clone());
             self.effects.view = view;
         }

@@ -65,6 +65,7 @@ impl Leader {
         if shard == ShardId::DIRECTORY {
             proposal.push(publication(env));
         }
+        tables.begin_counting_sends()?;
         let admission = Admission::load(env, tables)?;
         let queues = Queues::load(env, tables, (shard, term), &mut budget, suspensions)?;
         let mut leader = Self {

@@ -1,10 +1,12 @@
 //! What a leader tells its lane about its work.
 
+use std::collections::BTreeSet;
+
 use twinrun_proto::Name;
 use twinrun_proto::admin::ServiceQueue;
 
 use super::Leader;
-use super::budget::Class;
+use super::budget::{Class, Urgency};
 use crate::env::Env;
 
 impl Leader {
@@ -17,8 +19,11 @@ impl Leader {
         self.core.queues.loans.are_calls_paused()
     }
 
-    pub fn stopped_handlers(&self) -> Vec<Name> {
-        self.core.budget.brake.multipliers.stopped().cloned().collect()
+    /// Those for which the quota refuses calls, or has stopped sends.
+    pub fn over_quota(&self, env: &Env) -> Vec<Name> {
+        let refusing = self.core.budget.quota.full_for(self.core.proposal.shard, Urgency::Awaited);
+        let addressees = refusing.chain(self.waits.for_quota.stuck_addressees(env.now.moment));
+        BTreeSet::from_iter(addressees).into_iter().map(|it| it.to_string().into()).collect()
     }
 
     pub fn load(&self) -> u32 {

@@ -202,16 +202,18 @@ fn many_parked_sends_are_tried_a_few_at_a_time_and_all_within_a_minute() {
     let (env, mut state) = keeper_with(parked_sends());
     let (mut queues, _) = load(&env, &mut state.tables);
     let mut inbox = Inbox::new();
+    let mut tried = 0;
     for tenth in 0..600 {
-        let (now, before) =
-            (env.now.moment + Duration::from_millis(100 * tenth), inbox.backlog().sends);
+        let now = env.now.moment + Duration::from_millis(100 * tenth);
         while inbox.next_wake(now) <= now {
             inbox.poll(now, &mut state.tables, &mut queues).unwrap();
         }
-        let tried = inbox.backlog().sends - before;
-        assert!(tried <= 1000, "{tried} are tried at once");
+        // Each is for an entity of its own.
+        let at_once = queues.ready_entities() - tried;
+        assert!(at_once <= 1000, "{at_once} are tried at once");
+        tried += at_once;
     }
-    assert_eq!(inbox.backlog().sends as u64, PARKED);
+    assert_eq!(tried as u64, PARKED);
 }
 
 /// Each leader lasts 5 s, and begins with the same rows.

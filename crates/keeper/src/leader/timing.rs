@@ -40,12 +40,10 @@ pub const SWEEP_WAITS_EVERY: Duration = ms(100);
 pub const SLOW_RUN: Duration = ms(2000);
 /// After a search through all of an entity's sends, there is none for this long for each that it passed.
 pub const REST_FOR_EACH_SEARCHED: Duration = Duration::from_micros(1);
-/// Timers that fire later than this are a backlog.
-pub const TIMERS_BEHIND: Duration = ms(100);
-/// That backlog is large if they are this late, however few this leader has fired.
-pub const TIMERS_FAR_BEHIND: Duration = ms(5000);
-/// Sends that multiply are slowed down, or let go again, by one step in this time.
-pub const BRAKE_WINDOW: Duration = ms(50);
+/// How often a leader looks whether the sends that the quota has stopped may run again.
+pub const REVIEW_QUOTA_EVERY: Duration = ms(20);
+/// A shard's word on how full it is outlasts its failover. It repeats it in each [`LOAD_WINDOW`].
+pub const FILLS_HOLD_FOR: Duration = ms(2000);
 /// The pause before a suspended invocation that asked to be tried again is run. It holds its entity
 /// meanwhile, so the pause does not grow.
 pub const RESUME_AFTER: Duration = ms(250);

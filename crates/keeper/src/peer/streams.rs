@@ -11,6 +11,7 @@ use twinrun_proto::{Entity, Seal, Sealed, ShardId};
 use super::postings::{PostingsAnswer, PostingsQuery};
 use crate::busy_share::Pressure;
 use crate::callers::Caller;
+use crate::leader::Fills;
 
 pub type Waiters = SmallVec<[(u64, Caller); 2]>;
 
@@ -42,8 +43,8 @@ pub enum StreamMessage {
     /// Those of an inquiry's sends that have not ended, with that inquiry's time.
     Queued(Vec<SendId>, u64),
     Report(Box<Proven<Report>>),
-    /// The sender has a large backlog of sends that multiply.
-    Flooded,
+    /// How much of its quota the sender has stored, in place of what it said before.
+    Fills(Fills),
     /// Requests for loans, recalls and invitations.
     Loans(Sealed<Vec<(Parties, Signal)>>),
     PostingsQuery(Sealed<PostingsQuery>),
@@ -62,6 +63,6 @@ impl Envelope {
     /// Whether it may be large or one of very many, or must not pass those that are.
     pub fn is_bulk(&self) -> bool {
         use StreamMessage::*;
-        !matches!(self.message, Receipt(..) | Gap | Pong(_) | Flooded | FarBehind(_) | Pressed(_))
+        !matches!(self.message, Receipt(..) | Gap | Pong(_) | Fills(_) | FarBehind(_) | Pressed(_))
     }
 }

@@ -151,7 +151,7 @@ impl Replica {
                 std::time::Duration::from_secs(view.retention.erase_within_s.into()),
             ),
             are_calls_paused: self.leader.as_ref().is_some_and(|it| it.are_calls_paused()),
-            stopped_handlers: self.leader.iter().flat_map(|it| it.stopped_handlers()).collect(),
+            over_quota: self.leader.iter().flat_map(|it| it.over_quota(env)).collect(),
         }
     }
 

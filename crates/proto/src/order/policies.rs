@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::losses::withdraw_older_declarations;
 use super::{Revision, Setting, Subject};
+use crate::quota::SendQuota;
 use crate::retention::Retention;
 use crate::view::{Builds, OTHER_SERVICES, ServicePolicy, Trust, View};
 use crate::{BuildId, MachineId, Name, TimelineId};
@@ -34,6 +35,9 @@ pub struct Policies {
     /// It is encoded last, and only if `changed` lists it, which no earlier release's policies do.
     #[serde(skip)]
     pub retention: Retention,
+    /// It follows that, on the same terms.
+    #[serde(skip)]
+    pub send_quota: SendQuota,
 }
 
 impl Policies {
@@ -50,6 +54,7 @@ impl Policies {
             rolled_back_builds: view.added.rolled_back_builds.clone(),
             machines: view.machines.iter().map(|(id, it)| (*id, it.trust.clone())).collect(),
             retention: view.retention,
+            send_quota: view.added.send_quota,
         }
     }
 
@@ -64,6 +69,7 @@ impl Policies {
         view.added.withdrawn_build = self.withdrawn_build;
         view.added.rolled_back_builds = self.rolled_back_builds.clone();
         view.retention = self.retention;
+        view.added.send_quota = self.send_quota;
         for (machine, trust) in &self.machines {
             view.machines.entry(*machine).or_default().trust = trust.clone();
         }
@@ -156,6 +162,7 @@ impl Policies {
             }
             Subject::Retention => self.retention = from.retention.with_archive_of(self.retention),
             Subject::Archive => self.retention = self.retention.with_archive_of(from.retention),
+            Subject::SendQuota => self.send_quota = from.send_quota,
             // Their revisions are all that there is to them.
             Subject::Declaration(_) | Subject::Loss | Subject::UndatedKeys => {}
             Subject::Node(_) | Subject::Alarm | Subject::Splits => {}

@@ -11,8 +11,9 @@ use super::View;
 use crate::order::Subject;
 use crate::version::Version;
 
-/// The original fields, the added ones, those added to each placement, the retention and the incoming build.
-const PARTS: usize = 5;
+/// The original fields, the added ones, those added to each placement, the retention, the incoming
+/// build and the quota.
+const PARTS: usize = 6;
 
 #[derive(Serialize)]
 struct OriginalFieldsOf<'a>(#[serde(with = "View")] &'a View);
@@ -29,6 +30,10 @@ impl View {
         self.stores_added() && Subject::has_retention(&self.added.revisions.recent)
     }
 
+    fn stores_send_quota(&self) -> bool {
+        self.stores_added() && self.added.revisions.recent.contains_key(&Subject::SendQuota)
+    }
+
     /// Nodes of release 0.5 that rehearse an upgrade reach this version too, and store no such field.
     pub fn stores_incoming_build(&self) -> bool {
         self.protocol >= Version::INCOMING_BUILD
@@ -41,7 +46,8 @@ impl Serialize for View {
         let count = 1
             + 2 * usize::from(self.stores_added())
             + usize::from(self.stores_retention())
-            + usize::from(self.stores_incoming_build());
+            + usize::from(self.stores_incoming_build())
+            + usize::from(self.stores_send_quota());
         let mut parts = serializer.serialize_tuple(count)?;
         parts.serialize_element(&OriginalFieldsOf(self))?;
         if self.stores_added() {
@@ -54,6 +60,9 @@ impl Serialize for View {
         }
         if self.stores_incoming_build() {
             parts.serialize_element(&(self.added.incoming_build, &self.added.tried_builds))?;
+        }
+        if self.stores_send_quota() {
+            parts.serialize_element(&self.added.send_quota)?;
         }
         parts.end()
     }
@@ -90,6 +99,10 @@ impl<'de> Visitor<'de> for Parts {
         if view.stores_incoming_build() {
             (view.added.incoming_build, view.added.tried_builds) =
                 parts.next_element()?.ok_or_else(|| Error::invalid_length(4, &self))?;
+        }
+        if view.stores_send_quota() {
+            view.added.send_quota =
+                parts.next_element()?.ok_or_else(|| Error::invalid_length(5, &self))?;
         }
         Ok(view)
     }

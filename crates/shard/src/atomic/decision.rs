@@ -66,12 +66,6 @@ impl<'e> Turns<'_, 'e> {
         for part in &joint.parts {
             match loans.write(part, &call.decision) {
                 Some(decided) => {
-                    // The callee's shard will not know which handler has led to this commit.
-                    if send.is_some()
-                        && let Some(commit) = CommitRef::of(&part.outcome, self.arena)
-                    {
-                        self.note_offspring(admitted, part.subject.entity.as_str(), &commit)?;
-                    }
                     let ends = (host.clone(), part.subject.entity.clone());
                     let step = LoanStep::Commit(decided, part.clone(), *build, call.extras());
                     self.post_step(ends, &step, cause)?;

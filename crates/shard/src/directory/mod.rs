@@ -58,6 +58,7 @@ fn apply_own_part(view: &mut View, change: &Change, at: Timestamp) -> Result<(),
             }
             Ok(())
         }
+        Change::SetSendQuota(quota) => quota.checked().map(|it| view.added.send_quota = it),
         Change::Order(_) | Change::Nothing => Err("this is no change to the view".into()),
         Change::Reinstate(sealed) => orders::reinstate(view, sealed),
         Change::PauseHandler { name, is_paused: true } => {

@@ -142,6 +142,7 @@ fn subjects(view: &View, change: &Change) -> Option<Vec<Subject>> {
             Vec::from_iter(quarantine::find_machine(view, machine).map(Subject::Machine))
         }
         EditRetention(edit) => edit.subjects().collect(),
+        SetSendQuota(_) => vec![Subject::SendQuota],
         ClearAlarm => vec![Subject::Alarm],
         ActivateBuild(_) | TryBuild(_) | RollBack(_) | Force(..) => vec![Subject::Builds],
         Split { .. } | CancelSplit(_) => vec![Subject::Splits],

@@ -42,7 +42,6 @@ pub struct CommitRef<'a> {
 pub struct OutgoingRef<'a> {
     pub encoded: &'a [u8],
     pub to: &'a str,
-    pub handler: &'a str,
     /// The encodings of its receiver, handler and body.
     call: &'a [u8],
     pub delay: Option<Duration>,
@@ -82,10 +81,10 @@ impl<'a> OutgoingRef<'a> {
     #[inline(always)]
     fn read(rest: &mut Cursor<'a>) -> Option<Self> {
         let start = *rest;
-        let (to, handler, _body) = (rest.text()?, rest.text()?, rest.bytes()?);
+        let (to, _handler, _body) = (rest.text()?, rest.text()?, rest.bytes()?);
         let (call, delay) = (rest.since(start), rest.or_default::<_, 1>()?);
         let bounce = rest.optional_text()?;
-        Some(Self { encoded: rest.since(start), to, handler, call, delay, bounce })
+        Some(Self { encoded: rest.since(start), to, call, delay, bounce })
     }
 
     #[inline(never)]

@@ -43,4 +43,4 @@ pub(crate) use self::sequels::waiting_sequels;
 pub(crate) use self::timers::{Timers, fire};
 pub use crate::entry::{Receiving, Sending};
 pub use crate::in_place::BatchRef;
-pub use crate::output::{Offspring, SendNote};
+pub use crate::output::SendNote;

@@ -9,6 +9,7 @@ mod overlay;
 mod shared;
 mod spans;
 mod state;
+mod stored_sends;
 mod subtotal;
 
 use std::collections::BTreeMap;
@@ -34,6 +35,8 @@ pub use self::ordered::RangeFetch;
 pub(crate) use self::ordered::{KeyRange, after};
 use self::overlay::Overlay;
 pub use self::state::{State, decode_state};
+use self::stored_sends::StoredSends;
+pub use self::stored_sends::{Addressee, stored_bytes};
 pub use self::subtotal::FoundBase;
 use self::subtotal::Subtotal;
 use crate::address::{Address, EntityRef};
@@ -106,6 +109,8 @@ pub struct Tables {
     /// Of the store alone.
     pub stored_sum: Sum,
     subtotal: Subtotal,
+    /// Only a leader counts them.
+    stored_sends: Option<StoredSends>,
     /// The size of the rows that a split would divide, as a scrub last found it. It is 0 until the
     /// first scrub since the store was opened or has shed rows.
     pub divisible_bytes: u64,
@@ -141,6 +146,7 @@ impl Tables {
             sum_before_entry: sum,
             stored_sum: sum,
             subtotal: Subtotal::new(sum),
+            stored_sends: None,
             divisible_bytes: 0,
             layout: None,
             unsplit: unsplit.into(),
@@ -183,7 +189,10 @@ impl Tables {
     /// Stores the changes of entries up to `index`, which left the rows with this sum.
     pub(crate) fn store_through(&mut self, index: u64, sum: Sum) {
         self.update_range_copies(index);
-        self.overlay.store_through(index, &mut *self.store);
+        let stored_sends = &mut self.stored_sends;
+        self.overlay.store_through(index, &mut *self.store, |store, key, new| {
+            stored_sends.iter_mut().for_each(|count| count.follow(store, key, new));
+        });
         self.subtotal.store_through(index);
         self.stored_sum = sum;
     }

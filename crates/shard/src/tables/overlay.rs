@@ -125,11 +125,16 @@ impl Overlay {
     }
 
     /// Moves the changes of entries up to `index` into the store.
-    pub fn store_through(&mut self, index: u64, store: &mut dyn Store) {
+    pub fn store_through(
+        &mut self,
+        index: u64,
+        store: &mut dyn Store,
+        mut before_book_changes: impl FnMut(&mut dyn Store, Key, Option<&[u8]>),
+    ) {
         let kept = self.layers.iter().find(|layer| layer.index > index);
         self.held.start = kept.map_or(self.held.end, |layer| layer.first);
         while let Some(mut layer) = self.layers.pop_front_if(|layer| layer.index <= index) {
-            layer.store(self.held.start, store);
+            layer.store(self.held.start, store, &mut before_book_changes);
             if self.spares.len() < SPARES && layer.buffer.capacity() <= SPARE_BYTES {
                 layer.buffer.clear();
                 layer.changes.clear();
@@ -271,7 +276,12 @@ impl Layer {
     }
 
     /// A hot row changes many times, and only its last change before `end` has to be stored.
-    fn store(&self, end: Number, store: &mut dyn Store) {
+    fn store(
+        &self,
+        end: Number,
+        store: &mut dyn Store,
+        before_book_changes: &mut impl FnMut(&mut dyn Store, Key, Option<&[u8]>),
+    ) {
         for changes in self.changes.chunks(WARMED_CHANGES) {
             let changes = changes.iter().filter(|change| change.replaced_by >= end);
             for table in [Table::Ids, Table::DatedIds, Table::State] {
@@ -281,7 +291,13 @@ impl Layer {
                 }
                 store.warm_for_write(table, &hashes[..count]);
             }
-            changes.for_each(|it| store.write(it.table, self.key(it), self.value(it)));
+            for change in changes {
+                let (key, value) = (self.key(change), self.value(change));
+                if change.table == Table::Metadata {
+                    before_book_changes(store, key, value);
+                }
+                store.write(change.table, key, value);
+            }
         }
     }
 }
@@ -349,7 +365,7 @@ mod tests {
                     }
                     Step::Store(left) => {
                         stored = last.saturating_sub(left).max(stored);
-                        overlay.store_through(stored, &mut store);
+                        overlay.store_through(stored, &mut store, |_, _, _| {});
                     }
                     Step::RollBack(left) => {
                         overlay.roll_back(stored + left);

@@ -6,6 +6,7 @@ use twinrun_client::admin::{
 };
 use twinrun_client::{Client, Error};
 use twinrun_proto::admin::SendAction;
+use twinrun_proto::quota::SendQuota;
 use twinrun_proto::stream::SendId;
 
 use super::output::{Output, or_blank, table};
@@ -29,6 +30,12 @@ enum Action {
     Discard(Order),
     /// Run a parked send again now
     Retry(Order),
+    /// Show or change how much one shard may store for one handler, service or other shard
+    Quota {
+        /// The new quota, in MiB
+        #[arg(long, value_parser = clap::value_parser!(u64).range(1..=1 << 20))]
+        mb: Option<u64>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -66,6 +73,14 @@ pub async fn run(args: Args, client: Client, output: Output) -> anyhow::Result<(
                 Listing::gather(|from| admin.handled_sends(from, PAGE_ITEMS)).await?,
                 output,
             );
+        }
+        Action::Quota { mb } => {
+            if let Some(mb) = mb {
+                admin.set_send_quota(SendQuota { bytes: mb << 20 }).await?;
+            }
+            let quota = admin.send_quota().await?;
+            let mib = quota.bytes as f64 / f64::from(1 << 20);
+            return output.show(&quota, || format!("the quota of stored sends is {mib} MiB"));
         }
         Action::Bounce(order) => (SendAction::Bounce, order),
         Action::Discard(order) => (SendAction::Discard, order),

@@ -374,6 +374,10 @@ impl Cluster {
         }
     }
 
+    pub fn set_send_quota(&mut self, bytes: u64) {
+        self.enact(Change::SetSendQuota(twinrun_proto::quota::SendQuota { bytes }));
+    }
+
     pub fn set_handler_paused(&mut self, name: &str, is_paused: bool) {
         self.order(Change::PauseHandler { name: name.into(), is_paused });
     }

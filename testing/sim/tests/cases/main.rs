@@ -28,6 +28,7 @@ mod membership;
 mod memory;
 mod moves;
 mod policies;
+mod quota;
 mod rehearsals;
 mod replaced_keepers;
 mod reverted_machines;

@@ -194,21 +194,18 @@ fn serve_ann_beside_two_waiting_accounts(seed: u64) -> Result<(), Failure> {
 }
 
 #[test]
-fn sends_that_double_are_slowed_leave_room_for_clients_and_stop_when_paused() -> Result<(), Failure>
-{
+fn sends_that_double_leave_room_for_clients_and_stop_when_paused() -> Result<(), Failure> {
     let mut plan = Plan::calm(0);
     (plan.shape.shards, plan.tuning.open_invocations) = (3, 256);
     let mut cluster = Cluster::start(plan);
     assert_eq!(deposit(&mut cluster, 1000), Some(1000));
     cluster.run_for(3 * SECOND);
     let elections = count(&cluster, "a leader takes office");
+    cluster.set_send_quota(16 << 20);
+    let before = cluster.executions();
     cluster.spark();
     assert_ann_is_served(&mut cluster, SECOND);
-    let before = cluster.executions();
-    assert_ann_is_served(&mut cluster, SECOND);
-    // One run at a time on each shard takes a round trip.
-    let executions = cluster.executions() - before;
-    assert!((100..15_000).contains(&executions), "{executions} copies ran");
+    assert!(cluster.executions() - before > 3 * 1000, "they have not multiplied");
 
     cluster.set_handler_paused("sack/double", true);
     cluster.run_for(SECOND / 2);

@@ -26,6 +26,8 @@ pub struct Loader {
     stage: Stage,
     /// The proven loads whose timers have not all fired, oldest first.
     waiting: VecDeque<Load>,
+    /// The timers that have fired must run first. It relies on the heartbeat to wake the lane.
+    lacks_memory: bool,
 }
 
 #[derive(Default)]
@@ -93,7 +95,8 @@ impl Loader {
     }
 
     pub fn poll(&mut self, cx: &mut Context, now: Timestamp) -> Result<(), Damaged> {
-        let Context { env, tables, proposal, .. } = cx;
+        let Context { env, tables, proposal, budget, .. } = cx;
+        self.lacks_memory = budget.quota.lacks_memory_for_timers(proposal.shard);
         let tuning = &env.config.tuning;
         let has_slots = tables.layout()?.owned.is_some();
         self.first_due =
@@ -120,8 +123,9 @@ impl Loader {
     /// How long from `now` until it should be polled, if it waits for nothing else.
     pub fn wait(&self, tuning: &Tuning, now: Timestamp) -> Option<Duration> {
         let has_room = || {
-            self.waiting.iter().map(|it| it.bytes).sum::<usize>()
-                < WAITING_LOADS * tuning.chunk_bytes
+            !self.lacks_memory
+                && self.waiting.iter().map(|it| it.bytes).sum::<usize>()
+                    < WAITING_LOADS * tuning.chunk_bytes
         };
         let due = self.first_due.filter(|_| matches!(self.stage, Stage::Idle) && has_room())?;
         Some(due - (now + lead(tuning)))

@@ -13,12 +13,9 @@ use twinrun_shard::sends::{FiringOrder, NextTimers};
 use super::loader::Loader;
 use crate::env::Env;
 use crate::leader::context::Context;
-use crate::leader::timing::{TIMERS_BEHIND, TIMERS_FAR_BEHIND};
 
 /// How many fire at a time, so that a backlog does not crowd out requests.
 const BATCH: usize = 256;
-/// The backlog that timers are taken for when they are far behind. It is enough for the brake.
-const FAR_BEHIND_COUNTS_AS: usize = 1 << 16;
 
 pub struct Timers {
     /// No timer is due before this.
@@ -30,21 +27,12 @@ pub struct Timers {
     lead: Duration,
     order: FiringOrder,
     loader: Loader,
-    /// How many have fired since they were last on time.
-    fired_late: usize,
 }
 
 impl Timers {
     pub fn new() -> Self {
         let (earliest, order) = (Some(Timestamp::default()), FiringOrder::default());
-        Self {
-            earliest,
-            firing: 0,
-            fired_late: 0,
-            lead: Duration::ZERO,
-            order,
-            loader: Loader::default(),
-        }
+        Self { earliest, firing: 0, lead: Duration::ZERO, order, loader: Loader::default() }
     }
 
     pub fn note_set(&mut self, due: Timestamp) {
@@ -60,26 +48,11 @@ impl Timers {
 
     pub fn note_fired(&mut self) {
         self.firing = self.firing.saturating_sub(1);
-        self.fired_late += 1;
-    }
-
-    /// Stands in for the number of overdue timers, which only a long listing could tell. If it is
-    /// large, so were they.
-    pub fn backlog(&self) -> usize {
-        self.fired_late
     }
 
     fn note_lead(&mut self, time: WitnessedTime, lead: impl FnOnce() -> Duration) {
         let is_due = self.earliest.is_some_and(|earliest| earliest <= time.at);
         self.lead = if is_due { lead() } else { Duration::ZERO };
-        let late =
-            self.earliest.map_or(Duration::ZERO, |earliest| time.at - (earliest + self.lead));
-        if late < TIMERS_BEHIND {
-            self.fired_late = 0;
-        } else if late >= TIMERS_FAR_BEHIND {
-            // An earlier leader may have fired them, and its count is lost.
-            self.fired_late = self.fired_late.max(FAR_BEHIND_COUNTS_AS);
-        }
     }
 
     pub fn poll(&mut self, cx: &mut Context, scheduler: &Scheduler) -> Result<(), Damaged> {
@@ -140,17 +113,5 @@ fn a_timer_that_is_due_only_by_a_fast_clock_waits() {
     for (lead, wait) in [(4, 3), (0, 0)] {
         timers.note_lead(time, || lead * second);
         assert_eq!(timers.wait(time), Some(wait * second));
-    }
-}
-
-#[test]
-fn timers_are_a_backlog_only_while_they_are_late() {
-    let due = Timestamp(1_000_000_000);
-    let mut timers = Timers { earliest: Some(due), ..Timers::new() };
-    for (late_ms, backlog) in [(200, 1), (200, 2), (10, 0), (6000, FAR_BEHIND_COUNTS_AS), (10, 0)] {
-        timers.note_fired();
-        let time = WitnessedTime::agreed(due + Duration::from_millis(late_ms));
-        timers.note_lead(time, || Duration::ZERO);
-        assert_eq!(timers.backlog(), backlog);
     }
 }

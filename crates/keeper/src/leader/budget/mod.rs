@@ -18,18 +18,15 @@
 //! | `load` | Shrinks the pool of calls while the shard is overloaded. |
 //! | `shortage` | Tells a burst from an overload, for work that has no line. |
 //! | `payloads` | Foresees the bytes that a call will move to and from its crew. |
-//! | `brake` | Shrinks the pool of background sends while they multiply. |
-//! | `multipliers` | Finds the handlers that are to blame for that, and stops them at a cap. |
+//! | `quota` | Bounds the sends that are stored for each handler. |
 //! | `receivers` | Knows which receivers are too far behind for more sends. |
 
-mod backlog;
-mod brake;
 mod lines;
 mod load;
-mod multipliers;
 mod payloads;
 mod permit;
 mod pool;
+mod quota;
 mod receivers;
 mod shortage;
 mod stretch;
@@ -39,21 +36,17 @@ mod tests;
 use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::{Moment, Seal};
 
-pub use self::backlog::{BYTES_PER_SEND, SendBacklog};
-use self::brake::Brake;
 pub use self::lines::Lines;
 use self::load::Load;
 use self::payloads::Payloads;
 pub use self::permit::{Account, Amount, Class, LARGE_BYTES, Permit, Permits};
 use self::pool::Pool;
+pub use self::quota::{Excess, Fills, Heap, Quota, Turn, Urgency};
 use self::receivers::FarBehind;
 pub use self::receivers::{LargeBacklogs, Receiver};
 pub use self::shortage::Shortage;
 use crate::busy_share::Pressure;
 use crate::{ClientId, Tuning};
-
-/// A backlog of sends is large at this many times the limit on open calls.
-const BACKLOG_FACTOR: usize = 2;
 
 /// How many calls one flush starts. Larger batches are no cheaper. They outgrow the processor's cache,
 /// and each long flush gathers a longer one, until sends wait so long that they need rows.
@@ -68,7 +61,7 @@ pub struct Budget {
     pub peer_lacks_memory_until: Moment,
     pub load: Load,
     pub payloads: Payloads,
-    pub brake: Brake,
+    pub quota: Quota,
     pub far_behind: FarBehind,
 }
 
@@ -94,16 +87,14 @@ fn limits(class: Class, tuning: &Tuning) -> (Amount, Amount) {
 
 impl Budget {
     pub fn new(tuning: &Tuning) -> Self {
-        let (calls, (background, _)) =
-            (tuning.open_invocations, limits(Class::BackgroundSend, tuning));
         Self {
             pools: Class::ALL.map(|class| Pool::new(class, limits(class, tuning))),
             starts_left: STARTS_IN_A_FLUSH,
             state_bytes_left: BATCH_BYTES,
             peer_lacks_memory_until: Moment::default(),
-            load: Load::new(calls),
+            load: Load::new(tuning.open_invocations),
             payloads: Payloads::default(),
-            brake: Brake::new(background.count, BACKLOG_FACTOR * calls),
+            quota: Quota::default(),
             far_behind: FarBehind::default(),
         }
     }
@@ -112,8 +103,6 @@ impl Budget {
     #[inline]
     pub fn has_room(&self, account: Account, entity: Amount) -> bool {
         self.pool(account.class).admits((account.owner, None, entity), account.class.unit())
-            && !(account.class == Class::BackgroundSend
-                && self.brake.multipliers.holds_back(account.owner))
     }
 
     /// The same for a call of this size.
@@ -182,23 +171,14 @@ impl Budget {
         self.pool(class).total.aside
     }
 
-    /// Resizes the pools. Returns whether the shards that send to this one are to be told that it is
-    /// flooded. `backlog` counts the sends that wait.
-    pub fn poll(
-        &mut self,
-        now: Moment,
-        pressure: Pressure,
-        backlog: impl FnOnce() -> SendBacklog,
-    ) -> bool {
+    /// Resizes the pools.
+    pub fn poll(&mut self, now: Moment, pressure: Pressure) {
         if self.load.poll(now, self.in_use(Class::Call).count, pressure) {
             self.pools.iter_mut().for_each(Pool::close_empty_accounts);
             self.far_behind.forget_old(now);
         }
-        let is_flooded = self.brake.poll(now, backlog);
         self.pools[Class::Call as usize].resize(self.load.limit());
         self.pools[Class::Read as usize].resize(self.load.limit());
-        self.pools[Class::BackgroundSend as usize].resize(self.brake.limit());
-        is_flooded
     }
 
     #[inline]

@@ -220,11 +220,6 @@ impl Claims {
         self.queue(now, &row.effect.service).pacer.note_result(now, result);
     }
 
-    /// How many effects wait to be sent or answered.
-    pub fn count(&self) -> usize {
-        self.watches.len()
-    }
-
     pub fn has_inline_ready(&self) -> bool {
         self.queues.values().any(|it| it.ready.has_inline() || it.archived.has_inline())
     }

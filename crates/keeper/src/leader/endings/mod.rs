@@ -1,5 +1,6 @@
 //! What a leader does when a run or a prelude comes back from the scheduler.
 
+mod quota;
 mod shared;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use twinrun_scheduler::{
 use twinrun_shard::entry::{EncodedTurn, Item, Turn};
 use twinrun_shard::rows::PutOff;
 
+use self::quota::OVER_QUOTA;
 use self::shared::NO_SHARED_ROOM;
 use self::waits::Guessed;
 pub use self::waits::Waits;
@@ -75,6 +77,9 @@ impl<G: Guessed> Endings<'_, G> {
             } else {
                 sends.into_iter().for_each(|send| self.requeue(send));
             }
+        }
+        for send in self.waits.for_quota.release(now, &self.budget.quota) {
+            self.requeue(send);
         }
         let released = self.waits.release(now, self.guesses);
         self.queues.prefetch_runs(released.iter().copied());
@@ -173,7 +178,8 @@ impl<G: Guessed> Endings<'_, G> {
         let Some(ended) = self.queues.runs[id].back.take() else { return Ok(()) };
         let Running { ref steps, logged, .. } = self.queues.runs[id];
         let fenced = self.first_fenced(&steps[logged..], &ended.agreed[logged..], &ended.attestors);
-        let end = fenced.map_or(guess, |at| guess.min(logged + at));
+        let over_quota = self.first_over_quota(&steps[logged..], &ended.agreed[logged..]);
+        let end = fenced.into_iter().chain(over_quota).fold(guess, |end, at| end.min(logged + at));
         let steps = ended.agreed.iter().enumerate().take(end).skip(logged);
         for (at, step) in steps.take_while(|(_, step)| step.uncommitted.is_none()) {
             if !self.takes_shared_room(self.queues.runs[id].steps[at], step) {
@@ -210,6 +216,9 @@ impl<G: Guessed> Endings<'_, G> {
         let first_for_trial = self.leave_to_trial(slots, agreed, attestors);
         if let Some(at) = first_for_trial {
             (agreed, stop) = (&agreed[..at], Stop::Together);
+        }
+        if let Some(at) = self.first_over_quota(slots, agreed) {
+            (agreed, stop) = (&agreed[..at], Stop::Withheld(OVER_QUOTA));
         }
         if let Some(at) = self.first_without_shared_room(slots, agreed) {
             (agreed, stop) = (&agreed[..at], Stop::Withheld(NO_SHARED_ROOM));
@@ -260,6 +269,10 @@ impl<G: Guessed> Endings<'_, G> {
             (Stop::Withheld(FENCED), Some((slot, rest))) => {
                 self.stop_at_fence(ticket, *slot);
                 // The steps behind it were run for nothing, and will be again while the fence is up.
+                (untried, stopped_after) = (rest, Some(done.len()));
+            }
+            (Stop::Withheld(OVER_QUOTA), Some((slot, rest))) => {
+                self.stop_at_quota(ticket, *slot, &ended.agreed[logged + done.len()]);
                 (untried, stopped_after) = (rest, Some(done.len()));
             }
             (Stop::Withheld(NO_SHARED_ROOM), Some((slot, rest))) => {

@@ -6,6 +6,7 @@ use twinrun_proto::stream::SendId;
 use twinrun_proto::{Entity, Moment, ShardId};
 use twinrun_scheduler::Retry;
 
+use super::quota::AwaitingQuota;
 use crate::leader::budget::{Amount, Budget, Lines, Permit};
 use crate::leader::queues::{Queues, RunId};
 use crate::leader::sends::Inbox;
@@ -38,6 +39,7 @@ pub struct Waits {
     /// The sends that a fence has stopped, and when to look whether it is still up.
     pub(super) for_fences: Option<(Moment, Vec<Retry>)>,
     pub for_shared: AwaitingShared,
+    pub for_quota: AwaitingQuota,
     /// By sender: runs that are held for the proof of a guess, in the order of those sends.
     for_proofs: Vec<(ShardId, VecDeque<Held>)>,
     /// Runs with large outcomes. A burst of them, logged as it came back, would put every other item
@@ -62,7 +64,9 @@ impl Waits {
         let resumption = self.resumptions.front().map_or(Moment::NEVER, |(at, _)| *at);
         let review = self.for_fences.as_ref().map_or(Moment::NEVER, |(at, _)| *at);
         let first_held = self.for_proofs.iter().filter_map(|(_, held)| held.front());
-        first_held.fold(resumption.min(review), |wake, held| wake.min(held.deadline))
+        first_held.fold(resumption.min(review).min(self.for_quota.next_wake()), |wake, held| {
+            wake.min(held.deadline)
+        })
     }
 
     pub fn note_proven(&mut self, entries: u64, budget: &mut Budget) {

@@ -214,6 +214,11 @@ impl Queues {
     }
 
     #[cfg(test)]
+    pub fn ready_entities(&self) -> usize {
+        self.entities.ready.len()
+    }
+
+    #[cfg(test)]
     pub fn is_vacant(&self) -> bool {
         self.open.is_vacant() && self.entities.is_vacant() && self.runs.is_empty()
     }

@@ -26,7 +26,6 @@ use super::replies::Replies;
 use crate::Map;
 use crate::callers::Caller;
 use crate::leader::arriving::ArrivingSend;
-use crate::leader::budget::{BYTES_PER_SEND, SendBacklog};
 use crate::leader::context::Context;
 use crate::leader::proposal::Proposal;
 use crate::leader::queues::Queues;
@@ -51,11 +50,6 @@ pub struct Inbox {
     /// By sender: the batches that it has announced and not yet confirmed, each with its seal.
     announced: Map<ShardId, VecDeque<(Seal, Batch)>>,
     guesses: Guesses,
-    /// Roughly how many sends are taken, and neither ended nor parked.
-    backlog: usize,
-    /// The excess bytes of each large one among them, and their sum.
-    large: Map<SendId, usize>,
-    excess_bytes: usize,
     parked: Map<SendId, Retrying>,
     retries: BTreeSet<(Moment, SendId)>,
 }
@@ -68,7 +62,7 @@ struct Retrying {
 
 impl Inbox {
     pub fn new() -> Self {
-        let (taken, reacknowledged, awaited, announced, guesses, backlog, parked, retries) =
+        let (taken, reacknowledged, awaited, announced, guesses, parked, retries) =
             Default::default();
         Self {
             taken,
@@ -77,9 +71,6 @@ impl Inbox {
             awaited,
             announced,
             guesses,
-            backlog,
-            large: Map::default(),
-            excess_bytes: 0,
             parked,
             retries,
         }
@@ -156,14 +147,6 @@ impl Inbox {
             }
             Intake::Next | Intake::AfterLoss => {
                 self.taken.insert(stream, batch.end());
-                if matches!(batch.content, Content::Sends(_)) && stream.epoch != Epoch::RELEASED {
-                    self.backlog += batch.length as usize;
-                    if batch.bytes() > batch.length as usize * BYTES_PER_SEND {
-                        for send in ArrivingSend::all_in(batch) {
-                            send.map(|it| self.weigh(it.id, it.body))?;
-                        }
-                    }
-                }
                 let (epoch, awaited) = self
                     .awaited
                     .entry(stream.from)
@@ -250,7 +233,6 @@ impl Inbox {
         id: SendId,
         tables: &mut Tables,
     ) -> Result<(), Damaged> {
-        self.leave_backlog(id);
         let failures = self.forget(id).map_or(0, |earlier| earlier.failures.saturating_add(1));
         if let Some(queued) = tables.get(&QueuedKey(id))? {
             log_parked(&queued);
@@ -264,12 +246,7 @@ impl Inbox {
         self.loading.is_some()
     }
 
-    pub fn backlog(&self) -> SendBacklog {
-        SendBacklog { sends: self.backlog, excess_bytes: self.excess_bytes, effects: 0 }
-    }
-
     pub fn note_ended(&mut self, id: SendId) {
-        self.leave_backlog(id);
         if !self.parked.is_empty() {
             self.forget(id);
         }
@@ -313,8 +290,6 @@ impl Inbox {
                         self.schedule(now + pause, queued, failures);
                     }
                     None => {
-                        self.backlog += 1;
-                        self.weigh(queued.id, &queued.send.body);
                         queues.add_stored_send(now, queued);
                     }
                 }
@@ -323,8 +298,6 @@ impl Inbox {
         while let Some(&(_, id)) = self.retries.first().filter(|(at, _)| *at <= now) {
             self.retries.pop_first();
             if let Some(queued) = tables.get(&QueuedKey(id))? {
-                self.backlog += 1;
-                self.weigh(queued.id, &queued.send.body);
                 queues.add_stored_send(now, queued);
             }
         }
@@ -339,20 +312,6 @@ impl Inbox {
     #[cfg(test)]
     pub fn awaits_retry(&self, id: SendId) -> bool {
         self.retries.iter().any(|(_, it)| *it == id)
-    }
-
-    fn weigh(&mut self, id: SendId, body: &[u8]) {
-        let excess = SendBacklog::of(1, body.len()).excess_bytes;
-        if excess > 0 && self.large.insert(id, excess).is_none() {
-            self.excess_bytes += excess;
-        }
-    }
-
-    fn leave_backlog(&mut self, id: SendId) {
-        self.backlog = self.backlog.saturating_sub(1);
-        if !self.large.is_empty() {
-            self.excess_bytes -= self.large.remove(&id).unwrap_or(0);
-        }
     }
 
     fn schedule(&mut self, at: Moment, Queued { id, send, parked, .. }: Queued, failures: u32) {

@@ -158,7 +158,8 @@ impl Sends {
                 }
             }
             PostingsAnswer(answer) => queues.loans.note_postings(now, answer),
-            Flooded => budget.brake.note_flooded_receiver(now),
+            Fills(_) if from == self.shard => {}
+            Fills(fills) => budget.quota.note_fills(now, from, fills),
             Pressed(pressure) => budget.load.note_pressed_receiver(now, pressure),
             FarBehind(entities) => {
                 budget.far_behind.note(now, entities.into_iter().map(Receiver::Entity))
@@ -176,12 +177,6 @@ impl Sends {
 
     pub fn release_answers(&mut self, proposal: &Proposal) {
         self.queued.release(proposal.proven(), |answer| self.outgoing.push(answer));
-    }
-
-    /// Tells every shard that has been in touch that this one is flooded.
-    pub fn warn_senders(&mut self, out: &mut Out) {
-        self.tell_senders(&StreamMessage::Flooded);
-        self.flush(out);
     }
 
     pub fn handle_new_leader(&mut self, shard: ShardId, proposal: &mut Proposal, out: &mut Out) {
@@ -265,6 +260,9 @@ impl Sends {
         let entities = queues.far_behind(now);
         if !entities.is_empty() {
             self.tell_senders(&StreamMessage::FarBehind(entities));
+        }
+        if let Some(fills) = budget.quota.news_for_senders(self.shard) {
+            self.tell_senders(&StreamMessage::Fills(fills));
         }
         if let Some(pressure) = budget.load.news_for_senders() {
             self.tell_senders(&StreamMessage::Pressed(pressure));

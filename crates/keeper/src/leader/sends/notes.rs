@@ -6,7 +6,6 @@ use twinrun_proto::disk::Damaged;
 use twinrun_shard::sends::SendNote;
 
 use super::Sends;
-use crate::leader::budget::Class;
 use crate::leader::context::Context;
 
 impl Sends {
@@ -28,11 +27,6 @@ impl Sends {
             SendNote::Restated(to) => self.outbox.note_restated(to, proposal),
             SendNote::Ended(send) => {
                 if let Some(ended) = queues.close(send.invocation()) {
-                    if ended.sender.is_some_and(|it| it.class == Class::BackgroundSend) {
-                        let (to, handler) = (ended.request.entity(), ended.request.handler());
-                        let name = || format!("{}/{handler}", to.kind()).into();
-                        budget.brake.note_ended(ended.request.kind(), name);
-                    }
                     note_invocation(ended.request.entity());
                     budget.load.note_turn();
                     ended.record_stages(&mut out.meter, now);
@@ -51,10 +45,6 @@ impl Sends {
                 queues.loans.note_parked_send(send, tables)?;
                 self.inbox.note_parked(now, send, tables)?;
             }
-            SendNote::Relayed(sends) => budget.brake.note_made(sends),
-            SendNote::Sent { by, to, bytes } => budget.brake.note_sent(by, to, bytes),
-            SendNote::Issued { by, to } => budget.brake.multipliers.note_issued(by, to),
-            SendNote::Cancelled { by } => budget.brake.note_cancelled(by),
             SendNote::RetryOne(send) => self.inbox.retry_one(now, send),
             SendNote::Retry(entity) => self.inbox.retry_now(now, &entity),
         }

@@ -19,7 +19,7 @@ use twinrun_shard::sends::Sending;
 
 use super::guesses::LARGEST_GUESS_BYTES;
 use super::outgoing::Outgoing;
-use crate::leader::budget::{LargeBacklogs, SendBacklog};
+use crate::leader::budget::LargeBacklogs;
 use crate::leader::proposal::Proposal;
 use crate::leader::timing::{ACKNOWLEDGE_EVERY, ACKNOWLEDGE_UNFINISHED_AFTER, OFFER_AGAIN};
 use crate::peer::streams::StreamMessage;
@@ -52,8 +52,6 @@ struct Stream {
     offered: u64,
     window: VecDeque<Proven<Batch>>,
     window_bytes: usize,
-    /// The mean in the window, when a batch last joined it.
-    bytes_per_send: usize,
     /// The first position and the seal of each batch that is announced and not yet offered.
     announced: VecDeque<(u64, Seal)>,
     is_restating: bool,
@@ -176,7 +174,6 @@ impl Outbox {
             stream.offer(&batch)
         });
         stream.window.push_back(batch);
-        stream.bytes_per_send = stream.window_bytes / stream.window_sends().max(1) as usize;
         if stream.offer_again_at == Moment::NEVER {
             (stream.moved_at, stream.pings, stream.is_off_the_link) = (now, 0, false);
             stream.offer_again_at = now + OFFER_AGAIN.pause(stream.silences);
@@ -317,14 +314,7 @@ impl Outbox {
         self.streams.get(&to)?.taken.back().map(|(positions, _)| positions.end)
     }
 
-    /// The sends that wait behind their streams' windows. Only the store has them, so they are taken
-    /// to be as large as those ahead of them.
-    pub fn backlog(&self) -> SendBacklog {
-        let each = self.streams.values().map(|it| SendBacklog::of(it.backlog(), it.bytes_per_send));
-        each.fold(SendBacklog::default(), |sum, it| sum + it)
-    }
-
-    /// The receivers for which more than `large` have waited there for some time.
+    /// The receivers for which more than `large` have waited behind their streams' windows for some time.
     pub fn far_behind(&mut self, now: Moment, large: usize) -> Vec<ShardId> {
         let Self { backlogs, streams, .. } = self;
         streams.values().filter(|it| it.backlog() > large).for_each(|it| backlogs.note(now, it.to));
@@ -376,7 +366,6 @@ impl Stream {
             offered: first,
             window: VecDeque::new(),
             window_bytes: 0,
-            bytes_per_send: 0,
             announced: VecDeque::new(),
             is_restating: false,
             receipt: None,

@@ -4,6 +4,7 @@
 use std::fmt;
 
 use serde::de::{Error, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Policies, Subject};
@@ -16,22 +17,33 @@ struct OriginalFields(#[serde(with = "Policies")] Policies);
 
 impl Serialize for Policies {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        match Subject::has_retention(&self.changed) {
-            true => (OriginalFieldsOf(self), self.retention).serialize(to),
-            false => OriginalFieldsOf(self).serialize(to),
+        let has_retention = Subject::has_retention(&self.changed);
+        let has_quota = self.changed.contains_key(&Subject::SendQuota);
+        if !has_retention && !has_quota {
+            return OriginalFieldsOf(self).serialize(to);
         }
+        let mut parts =
+            to.serialize_tuple(1 + usize::from(has_retention) + usize::from(has_quota))?;
+        parts.serialize_element(&OriginalFieldsOf(self))?;
+        if has_retention {
+            parts.serialize_element(&self.retention)?;
+        }
+        if has_quota {
+            parts.serialize_element(&self.send_quota)?;
+        }
+        parts.end()
     }
 }
 
 impl<'de> Deserialize<'de> for Policies {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_tuple(2, WithRetention)
+        from.deserialize_tuple(3, Parts)
     }
 }
 
-struct WithRetention;
+struct Parts;
 
-impl<'de> Visitor<'de> for WithRetention {
+impl<'de> Visitor<'de> for Parts {
     type Value = Policies;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -43,6 +55,9 @@ impl<'de> Visitor<'de> for WithRetention {
         let OriginalFields(mut policies) = parts.next_element()?.ok_or_else(|| short(0))?;
         if Subject::has_retention(&policies.changed) {
             policies.retention = parts.next_element()?.ok_or_else(|| short(1))?;
+        }
+        if policies.changed.contains_key(&Subject::SendQuota) {
+            policies.send_quota = parts.next_element()?.ok_or_else(|| short(2))?;
         }
         Ok(policies)
     }

@@ -1,0 +1,40 @@
+# One quota for stored sends
+
+**The problem.** A handler that makes two sends for each that it gets fills the memory of three keepers. Release 0.6 tried to recognise one: a brake judged each 50 ms of a shard's
+sends, and a second part followed which handler led to which. That was about 900 lines with their tests, and every replica hashed two names for each relayed send. It
+[missed cycles](../bugs/sends/multiplying-sends-fill-the-memory.md) across shards, [through two effects](../bugs/sends/sends-double-by-calls-and-outcomes.md) and through timers
+that were not yet due. It [slowed sound batches](../bugs/sends/brake-holds-up-timers.md), and each new leader let more through.
+
+## The rule
+
+A turn that stores more than it ends does not commit while one of those that it adds to is full. A call then gets 429, and a send keeps its place and runs again when there is room.
+
+| Question | Chosen | Instead of | Why |
+| --- | --- | --- | --- |
+| What has a quota? | Each handler that sends are for, each service and each receiving shard, in each shard | The whole shard | One wrong handler would get every transfer refused. And a batch of timers that each pay twice would fill it, and then wait for itself. |
+| Who counts? | The leader, from the book's rows: one pass, and then each change behind it | A row for each handler | That would add a write to every payment, and need a migration and a rule for splits. The count may refuse work, but never voids an item. |
+| Who waits first? | Background sends at half the quota, calls at all of it, and bounces and outcomes at twice | One mark | A payroll keeps its receiver at the mark, so every transfer would get 429 meanwhile. With no mark for outcomes, one that issues two effects for itself is never stopped. |
+| How does the bound cross shards? | A shard tells the others of its heaps that have a quarter of the quota | Refusing batches | Two full shards would wait for each other, and one handler would block a stream with its loans and receipts. |
+| How are bytes counted? | In steps of 512 | Exactly | A send that leads to a slightly larger one would count as growth, and a request and its answer could wait for each other. |
+| Does a cancellation count as freeing? | No | Yes | The leader cannot tell from an outcome whether that timer exists. |
+| Do a call's effects count? | They are stored, but refuse no call | 429 | An outage of a few minutes would refuse payouts that the keepers have room for. `--memory-mb` bounds those. |
+| How many waiting sends are woken? | As many as there is room for, every 20 ms | All | A batch would run whole, for nothing, whenever one send had ended. |
+
+A turn after an inline effect is never held, and the parts of a decided call are no turns. While a keeper lacks memory the quota drops so that the largest heap is full, to a sixteenth
+at the least. Timers that are due then stay on the disk for as long as a handler is full.
+
+## What the simulator found
+
+| Fault | Fix |
+| --- | --- |
+| A handler that doubled through an atomic call on three shards grew by 330 sends a second. A full shard told only those that had sent to it, and the shard that decided the call never had. | It tells all. |
+| With a quota of 16 sends, 2 of the first 300 seeds did not finish. In both, `forward` had filled the quota with a tree that branches within that handler. | That is the stated limit, so the simulated operator now raises the quota at the end of a run. Reading those seeds led to the next two rows. |
+| A send that moved on to its own handler in another shard, and also paid, counted as adding to that handler. Two full shards would wait for each other. | A handler's heaps hold up its own turn only if that makes more for it than it ends. |
+| An outcome waited behind its entity's held sends to itself. | Bounces and outcomes pass those, as they have no order to keep. |
+
+## What is left
+
+- A tree of sends that branches within one handler stops at half the quota even if it would end. Raising the quota lets it go on.
+- A handler that sets distant timers without end fills the disk and not the memory, so nothing stops it but the alert on disks.
+- A heap can pass its mark by the turns of one round trip, and by 50 ms of them in other shards.
+- The cost to the main job was not measured. A leader decodes the head of each batch twice more, and no replica counts offspring.

@@ -1,0 +1,193 @@
+//! The quota of stored sends: it stops whatever multiplies, and no batch.
+
+use std::collections::BTreeSet;
+
+use twinrun_check::{Answer, Operation};
+use twinrun_sim::Cluster;
+
+use crate::SECOND;
+use crate::known_issues::{fund, funded};
+use crate::rooms::{comes_to_rest, does_a_timer_ring, is_ann_served, refusals};
+
+const SEND_BYTES: u64 = 512;
+/// How many small sends fill the quota here.
+const QUOTA: u64 = 512;
+
+fn with_quota(shards: u16) -> Cluster {
+    let mut cluster = funded(|it| (it.tuning.open_invocations, it.shape.shards) = (64, shards));
+    cluster.set_send_quota(QUOTA * SEND_BYTES);
+    cluster
+}
+
+fn over_quota(cluster: &mut Cluster) -> Vec<String> {
+    let lanes = cluster.lane_statuses().into_iter();
+    let names = lanes.flat_map(|lane| lane.shards).flat_map(|shard| shard.over_quota);
+    Vec::from_iter(BTreeSet::from_iter(names.map(|name| name.to_string())))
+}
+
+/// How many turns have committed.
+fn commits(cluster: &mut Cluster) -> u64 {
+    cluster.lane_statuses().iter().map(|lane| lane.counters.committed).sum()
+}
+
+/// It must stop for good, be named, and leave the shard's other work alone.
+fn expect_a_stop(cluster: &mut Cluster, culprits: &[&str]) {
+    assert!(comes_to_rest(cluster, 20), "{culprits:?}: the backlog still grows");
+    let before = cluster.executions();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.executions(), before, "{culprits:?}: the backlog grows again");
+    let named = over_quota(cluster);
+    assert!(!named.is_empty(), "{culprits:?}: nothing is named");
+    assert!(named.iter().all(|it| culprits.contains(&it.as_str())), "{named:?} are named");
+    assert!(is_ann_served(cluster) && does_a_timer_ring(cluster), "{culprits:?}");
+    assert_eq!(refusals(cluster), 0);
+}
+
+/// Each send that commits adds one to the backlog.
+#[test]
+fn sends_that_double_stop_at_the_quota() {
+    for shards in [1, 3] {
+        let mut cluster = with_quota(shards);
+        let before = commits(&mut cluster);
+        cluster.spark();
+        assert!(comes_to_rest(&mut cluster, 20));
+        let sends = commits(&mut cluster) - before;
+        assert!(
+            (QUOTA / 4..=QUOTA * u64::from(shards)).contains(&sends),
+            "{sends} in {shards} shards"
+        );
+    }
+}
+
+#[test]
+fn whatever_doubles_is_stopped() {
+    type Start = fn(&mut Cluster);
+    let starts: [(Start, &[&str]); 8] = [
+        (Cluster::spark, &["sack/double"]),
+        (Cluster::spark_timers, &["sack/rearm"]),
+        (|it| it.start_on_sack(0, "echo", &1), &["sack/echo"]),
+        (|it| it.start_on_sack(0, "swell", &".".repeat(4096)), &["sack/swell"]),
+        (|it| it.start_on_sack(0, "ping", &()), &["sack/ping", "sack/pong"]),
+        (|it| it.start_on_sack(0, "post_twice", &()), &["sack/post_twice", "sack/send_back"]),
+        (|it| it.start_on_sack(0, "call_twin", &()), &["sack/call_twin"]),
+        (|it| it.start_on_sack(0, "pay_twice", &()), &["sack/pay_twice", "service bank"]),
+    ];
+    for ((start, culprits), shards) in starts.into_iter().flat_map(|it| [(it, 1), (it, 3)]) {
+        let mut cluster = with_quota(shards);
+        start(&mut cluster);
+        expect_a_stop(&mut cluster, culprits);
+    }
+}
+
+/// Neither shard runs both handlers.
+#[test]
+fn sends_that_double_between_two_entities_of_different_shards_are_stopped() {
+    let mut cluster = with_quota(3);
+    let view = cluster.views().next().unwrap().clone();
+    let shard_of = |sack: usize| view.shard_of(&format!("sack/s{sack}").parse().unwrap());
+    let other = (1..).find(|it| shard_of(*it) != shard_of(0)).unwrap();
+    cluster.start_on_sack(0, "serve", &format!("s{other}"));
+    expect_a_stop(&mut cluster, &["sack/serve", "sack/volley"]);
+}
+
+#[test]
+fn timers_that_gather_before_they_are_due_are_stopped_unless_they_wait_on_the_disk() {
+    for (distant_delay, is_stopped) in [(7200 * SECOND, true), (60 * SECOND, false)] {
+        let mut cluster = funded(|plan| plan.tuning.distant_delay = distant_delay);
+        cluster.set_send_quota(QUOTA * SEND_BYTES);
+        cluster.start_on_sack(0, "hoard", &());
+        assert_eq!(comes_to_rest(&mut cluster, 5), is_stopped);
+    }
+}
+
+#[test]
+fn a_tree_of_sends_that_was_stopped_runs_whole_under_a_larger_quota() {
+    let mut cluster = with_quota(1);
+    let before = commits(&mut cluster);
+    cluster.start_on_sack(0, "branch", &(1, 11));
+    expect_a_stop(&mut cluster, &["sack/branch"]);
+    cluster.set_send_quota(16 * QUOTA * SEND_BYTES);
+    assert!(comes_to_rest(&mut cluster, 60) && over_quota(&mut cluster).is_empty());
+    assert!(commits(&mut cluster) - before >= (1 << 12) - 1, "some have not run");
+    assert!(cluster.parked_sends().unwrap().is_empty());
+    cluster.audit().unwrap();
+}
+
+#[test]
+fn a_new_leader_lets_no_more_through() {
+    for (handler, sand) in [("swell", 1), ("swell", 20_000)] {
+        let mut cluster = with_quota(1);
+        cluster.start_on_sack(0, handler, &".".repeat(sand));
+        assert!(comes_to_rest(&mut cluster, 20));
+        let leader = cluster.leader(&"sack/1".parse().unwrap()).unwrap();
+        cluster.kill(leader);
+        let before = commits(&mut cluster);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(over_quota(&mut cluster), ["sack/swell"]);
+        assert_eq!(commits(&mut cluster), before);
+    }
+}
+
+#[test]
+fn a_batch_far_beyond_the_quota_runs_whole() {
+    for (batch, turns) in [("charge_all", 2000), ("bill_all", 3000)] {
+        for shards in [1, 3] {
+            let mut cluster = with_quota(shards);
+            let before = commits(&mut cluster);
+            cluster.start_on_sack(0, batch, &1000);
+            assert!(comes_to_rest(&mut cluster, 120));
+            assert!(over_quota(&mut cluster).is_empty(), "{batch} in {shards} shards");
+            assert!(commits(&mut cluster) - before > turns, "{batch} in {shards} shards");
+        }
+    }
+}
+
+#[test]
+fn a_batch_of_payouts_whose_outcomes_report_back_runs_whole() {
+    for (shards, pause) in [(1, 0), (1, 5), (3, 0), (3, 5)] {
+        let mut cluster = with_quota(shards);
+        let before = commits(&mut cluster);
+        cluster.start_on_sack(0, "settle_all", &1000);
+        cluster.run_for(SECOND / 2);
+        cluster.set_bank_paused(pause > 0);
+        cluster.run_for(pause * SECOND);
+        cluster.set_bank_paused(false);
+        cluster.run_for(SECOND);
+        assert!(comes_to_rest(&mut cluster, 300));
+        assert!(over_quota(&mut cluster).is_empty(), "{shards} shards, paused for {pause} s");
+        assert!(commits(&mut cluster) - before >= 5000, "some have not run");
+    }
+}
+
+/// Each payee's own backlog stays far too small to get a debit refused.
+#[test]
+fn a_call_is_refused_only_while_it_would_add_to_a_full_handler() {
+    let mut cluster = funded(|plan| plan.shape.shards = 3);
+    let payees = fund(&mut cluster, 20);
+    cluster.set_send_quota(64 << 10);
+    cluster.set_handler_paused("account/credit", true);
+    cluster.run_for(SECOND);
+    let pay = |cluster: &mut Cluster, rounds| {
+        let mut keys = Vec::new();
+        for to in payees.iter().cycle().take(rounds * payees.len()) {
+            keys.push(
+                cluster.invoke("ann", Operation::Transfer { to: to.as_str().into(), amount: 1 }),
+            );
+            cluster.run_for(SECOND / 200);
+        }
+        cluster.run_for(SECOND);
+        keys
+    };
+    pay(&mut cluster, 5);
+    assert_eq!(refusals(&cluster), 0);
+    pay(&mut cluster, 40);
+    assert!(refusals(&cluster) > 0, "the backlog grows");
+    assert_eq!(over_quota(&mut cluster), ["account/credit"]);
+    assert!(is_ann_served(&mut cluster), "a call that stores nothing is refused");
+
+    cluster.set_handler_paused("account/credit", false);
+    cluster.run_for(5 * SECOND);
+    let keys = pay(&mut cluster, 1);
+    assert!(keys.iter().all(|key| matches!(cluster.answer(key), Some(Answer::Committed { .. }))));
+    cluster.audit().unwrap();
+}
