@@ -375,7 +375,8 @@ impl Cluster {
     }
 
     pub fn set_send_quota(&mut self, bytes: u64) {
-        self.enact(Change::SetSendQuota(twinrun_proto::quota::SendQuota { bytes }));
+        self.order(Change::SetSendQuota(twinrun_proto::quota::SendQuota { bytes }));
+        assert!(self.run_until(Duration::from_secs(5), |it| it.is_confirmed("quota")));
     }
 
     pub fn set_handler_paused(&mut self, name: &str, is_paused: bool) {
