@@ -5,7 +5,7 @@
 //! > A turn that stores more than it ends does not commit while one of those that it adds to is full.
 //!
 //! Any other turn runs, so a backlog that can drain does. Batches are never refused, as two full
-//! shards would then wait for each other. A shard tells its senders how full it is instead.
+//! shards would then wait for each other. A shard tells the others how full it is instead.
 
 use std::collections::BTreeMap;
 
@@ -72,7 +72,7 @@ pub struct Quota {
     is_counting: bool,
     /// Whether any turn could be held.
     is_tight: bool,
-    has_told_senders: bool,
+    has_told_others: bool,
 }
 
 impl Urgency {
@@ -123,11 +123,11 @@ impl Quota {
         if self.is_counting { now } else { Moment::NEVER }
     }
 
-    /// What the shards that send to this one should be told now, if anything.
-    pub fn news_for_senders(&mut self, shard: ShardId) -> Option<Fills> {
+    /// What the other shards should be told now, if anything.
+    pub fn news_for_others(&mut self, shard: ShardId) -> Option<Fills> {
         let (own, _) = self.fills.get(&shard)?;
-        let had_news = std::mem::replace(&mut self.has_told_senders, !own.bytes.is_empty());
-        (had_news || self.has_told_senders).then(|| own.clone())
+        let had_news = std::mem::replace(&mut self.has_told_others, !own.bytes.is_empty());
+        (had_news || self.has_told_others).then(|| own.clone())
     }
 
     /// The next poll acts on it.

@@ -261,8 +261,13 @@ impl Sends {
         if !entities.is_empty() {
             self.tell_senders(&StreamMessage::FarBehind(entities));
         }
-        if let Some(fills) = budget.quota.news_for_senders(self.shard) {
-            self.tell_senders(&StreamMessage::Fills(fills));
+        if let Some(fills) = budget.quota.news_for_others(self.shard) {
+            // A shard that decides an atomic call may never be in touch with its callees' receivers.
+            let is_told = |to: &ShardId| {
+                ![self.shard, ShardId::DIRECTORY].contains(to) && !env.view.is_unstarted_child(*to)
+            };
+            let tell = |to| Outgoing::Answer { to, message: StreamMessage::Fills(fills.clone()) };
+            self.outgoing.extend(env.view.shards().filter(is_told).map(tell));
         }
         if let Some(pressure) = budget.load.news_for_senders() {
             self.tell_senders(&StreamMessage::Pressed(pressure));
