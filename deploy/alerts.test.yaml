@@ -46,7 +46,17 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'twinrun_disk_full_in_seconds{instance="k0"}', values: 700000x39 600000x50}
-    alert_rule_test: [{alertname: DiskFilling, eval_time: 39m}]
+      - {series: 'twinrun_stored_growth_bytes_per_day{instance="k0",part="history"}', values: 337000000000x90}
+      - {series: 'twinrun_stored_growth_bytes_per_day{instance="k0",part="states"}', values: 5000x90}
+    alert_rule_test:
+      - {alertname: DiskFilling, eval_time: 39m}
+      - alertname: DiskFilling
+        eval_time: 72m
+        exp_alerts:
+          - exp_labels: {instance: k0, severity: ticket}
+            exp_annotations:
+              summary: The disk of k0 will be full in 6d 22h 40m 0s
+              description: Its fastest growth is 337GB a day of history.
     promql_expr_test: [{expr: 'count(ALERTS{alertname="DiskFilling",alertstate="firing"})', eval_time: 72m, exp_samples: *fired}]
   - interval: 1m
     input_series:

@@ -63,7 +63,11 @@ groups:
         expr: twinrun_disk_full_in_seconds < 7 * 86400
         for: 30m
         labels: {severity: ticket}
-        annotations: {summary: "The disk of {{ $labels.instance }} will be full in {{ $value | humanizeDuration }}"}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full in {{ $value | humanizeDuration }}"
+          description: >-
+            {{ range printf "topk(1, twinrun_stored_growth_bytes_per_day{instance=%q} > 0)" $labels.instance | query -}}
+            Its fastest growth is {{ .Value | humanize }}B a day of {{ .Labels.part }}.{{ end }}
 
       - alert: DiskDamaged
         expr: twinrun_disk_damage_timestamp_seconds > 0 and time() - twinrun_disk_damage_timestamp_seconds < 6 * 3600

@@ -1105,6 +1105,7 @@ components:
               machine: *text
               zone: *text
               disk_full_in_days: {type: number, description: "At the rate of the last hours, if a keeper's disk has been filling"}
+              disk_grows_by: {type: string, enum: [history, undated_keys, dated_keys, states, timers_and_indexes, open_work], description: The kind of data that has grown fastest on it}
               build: *text
               counters: {type: object, description: "A keeper's own, since its process started", additionalProperties: *count}
               answers: {type: object, description: "How often that process has answered an invocation with each HTTP status. A Rust client counts as 401 for each connection with an unknown token, and as 403 for each forbidden invocation", additionalProperties: *count}

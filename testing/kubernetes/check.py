@@ -103,7 +103,9 @@ class Life:
         self.ledger.make_files()
         self.ledger.deploy()
         self.ledger.await_keepers_running()
-        self.ledger.twinrun("found")
+        with refused("no keeper has an archive"):
+            self.ledger.twinrun("found")
+        self.ledger.twinrun("found", "--without-archive")
         self.ledger.await_rollout("keeper", "worker")
         with refused("already"):
             self.ledger.twinrun("found")

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout};
 use twinrun_net::{Dialer, Retries};
 use twinrun_proto::TimelineId;
-use twinrun_proto::timeline::{NotFounded, StandingAsk};
+use twinrun_proto::timeline::{ArchiveChoice, NotFounded, StandingAsk};
 
 use crate::survey::{self, Survey, Witness};
 use crate::{Access, ConnectError};
@@ -20,12 +20,29 @@ pub enum FoundError {
 
 impl Access {
     /// Founds the cluster, which needs an admin token. For as long as `patience` lasts, it waits
-    /// for founders that are still starting, and afterwards for a keeper to serve.
+    /// for founders that are still starting, and afterwards for a keeper to serve. It is refused
+    /// unless a keeper has an archive.
     pub async fn found(&self, patience: Duration) -> Result<TimelineId, FoundError> {
+        self.found_with(ArchiveChoice::Required, patience).await
+    }
+
+    /// As [`Access::found`], for a cluster whose history may stay on its keepers' disks.
+    pub async fn found_without_archive(
+        &self,
+        patience: Duration,
+    ) -> Result<TimelineId, FoundError> {
+        self.found_with(ArchiveChoice::Waived, patience).await
+    }
+
+    async fn found_with(
+        &self,
+        archive: ArchiveChoice,
+        patience: Duration,
+    ) -> Result<TimelineId, FoundError> {
         let (dialer, began) = (self.dialer()?, Instant::now());
         let mut retries = Retries::default();
         let history = loop {
-            match self.try_to_found(&dialer).await {
+            match self.try_to_found(&dialer, archive).await {
                 Err(
                     FoundError::Connect(ConnectError::Unreachable(_))
                     | FoundError::NotFounded(NotFounded::Unreachable(_)),
@@ -43,7 +60,11 @@ impl Access {
         Ok(history)
     }
 
-    async fn try_to_found(&self, dialer: &Dialer) -> Result<TimelineId, FoundError> {
+    async fn try_to_found(
+        &self,
+        dialer: &Dialer,
+        archive: ArchiveChoice,
+    ) -> Result<TimelineId, FoundError> {
         // The operator may know of keepers that the founders' configuration does not name.
         let survey = Survey::take(dialer, &self.seeds, Duration::ZERO, |_| false).await;
         for Witness { address, standing, .. } in &survey.witnesses {
@@ -53,7 +74,7 @@ impl Access {
             }
         }
         let address = &survey.witnesses.first().ok_or_else(|| survey.complaint(None))?.address;
-        let answer = survey::order(dialer, address, StandingAsk::Found).await;
+        let answer = survey::order(dialer, address, StandingAsk::Found(archive)).await;
         let standing =
             answer.map_err(|why| ConnectError::after(&[(address.clone(), why)], vec![]))?;
         let damaged = || ConnectError::Unreachable(format!("{address}: its answer was damaged"));

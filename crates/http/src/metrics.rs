@@ -17,6 +17,7 @@ use twinrun_proto::activity::{
     Activity, CallResult, HandlerActivity, LATENCY_BOUNDS_US, Latency, STAGES,
 };
 use twinrun_proto::admin::{Health, LaneStatus, ReplicaRole, ShardStatus, WaitReason};
+use twinrun_proto::disk_use::{DiskUse, PartUse, disk_use};
 use twinrun_proto::view::{Role, View};
 use twinrun_proto::{Name, NodeId, ShardId};
 
@@ -83,6 +84,7 @@ pub(crate) async fn scrape(client: &Client, host: &Host) -> Result<Response, Pro
         help,
         [(None, full_in.map_or(u64::MAX, |time| time.as_secs()))],
     );
+    page.disk_use(&disk_use(&lanes));
     page.vitals((host.vitals)());
     page.memory(lanes.iter().find_map(|lane| lane.memory).unwrap_or_default());
     page.counters(&lanes);
@@ -105,6 +107,15 @@ struct Page(Vec<MetricFamily>);
 type Sample = (Option<(&'static str, String)>, u64);
 
 impl Page {
+    fn disk_use(&mut self, parts: &DiskUse) {
+        let by_part = |value: fn(&PartUse) -> u64| {
+            parts.iter().map(move |(part, it)| (Some(("part", part.name().to_owned())), value(it)))
+        };
+        self.gauge("stored_bytes", "The files of this keeper's stores", by_part(|it| it.bytes));
+        let help = "How fast those have grown in the last hours";
+        self.gauge("stored_growth_bytes_per_day", help, by_part(|it| it.growth_per_day));
+    }
+
     fn memory(&mut self, memory: twinrun_proto::disk::Memory) {
         self.gauge("memory_budget_bytes", "This keeper's --memory-mb", [(None, memory.budget)]);
         let help = "The least memory that it could do with. Over its budget, it refuses new calls";

@@ -35,6 +35,8 @@ pub struct Env {
     /// The disk's state, read once a flush.
     pub synced: u64,
     pub is_disk_full: bool,
+    /// A full disk still logs what adds no rows, such as reads, until this is false too.
+    pub has_room_for_log: bool,
     pub memory: twinrun_proto::disk::Memory,
     /// Some replica of this lane has long been waiting for it.
     pub is_disk_stuck: bool,
@@ -58,6 +60,7 @@ impl Env {
             reaches_no_crew,
             synced,
             is_disk_full,
+            has_room_for_log: true,
             memory: Default::default(),
             is_disk_stuck: false,
         }

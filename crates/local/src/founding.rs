@@ -27,7 +27,9 @@ pub(crate) fn try_to_found(manifest: &Manifest) -> anyhow::Result<bool> {
     // The caller's thread may already be running a runtime.
     let founding = thread::spawn(move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        io::Result::Ok(runtime.block_on(Access { seeds, ca, token }.found(Duration::ZERO)))
+        io::Result::Ok(
+            runtime.block_on(Access { seeds, ca, token }.found_without_archive(Duration::ZERO)),
+        )
     });
     match founding.join().expect("founding does not panic")? {
         Ok(_) | Err(FoundError::NotFounded(NotFounded::Already { .. })) => Ok(true),

@@ -394,6 +394,8 @@ pub struct LaneStatus {
     pub is_disk_full: bool,
     /// At the rate of the last hours, if the disk has been filling.
     pub disk_full_in: Option<std::time::Duration>,
+    /// By the stores of this lane's replicas.
+    pub disk_use: crate::disk_use::DiskUse,
     /// Of the whole keeper.
     pub memory: Option<crate::disk::Memory>,
     /// How long the latest sync of its log took.

@@ -164,6 +164,11 @@ pub trait Disk: Send {
     /// True while the disk is out of room, or nearly. Queued writes wait until there is some.
     fn is_full(&self) -> bool;
 
+    /// Whether writes to the log go through. On a full disk that lasts while half of its reserve is left.
+    fn has_room_for_log(&self) -> bool {
+        !self.is_full()
+    }
+
     /// Begins to move the live entries of every shard's log to new files, and to delete the present
     /// files, which still hold compacted entries.
     fn purge_log(&mut self) {}
@@ -432,8 +437,8 @@ pub trait Store: Send {
     /// reads. [`Store::check`] then fails if a restart could not load them.
     fn verify_checkpoint(&mut self) {}
 
-    /// The size of its files, including those that it shares with the other half of a split.
-    fn file_bytes(&self) -> u64 {
+    /// The size of a table's files, including those that it shares with the other half of a split.
+    fn file_bytes(&self, _table: Table) -> u64 {
         0
     }
 

@@ -38,6 +38,7 @@ pub mod deployment;
 pub mod difference;
 pub mod digest;
 pub mod disk;
+pub mod disk_use;
 pub mod divergence;
 pub mod effect;
 pub mod encoded_record;

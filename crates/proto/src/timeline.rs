@@ -160,7 +160,7 @@ impl fmt::Display for Beginning {
 pub enum StandingAsk {
     Tell,
     /// Found the cluster, which needs an admin token.
-    Found,
+    Found(ArchiveChoice),
     /// From a keeper: pass on the answer of whichever process you reach under my name.
     FindNamesake,
     /// The disk that yours was copied from will never run again. This needs an admin token.
@@ -169,6 +169,13 @@ pub enum StandingAsk {
     DiskCopied,
     /// As `Tell`, but a keeper that has opened a copy answers as it did to `DiskCopied`.
     TellIfCopy,
+}
+
+/// Whether a new cluster must have an archive. With none, its history stays on the keepers until they are full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ArchiveChoice {
+    Required,
+    Waived,
 }
 
 /// Which of a keeper's processes answers, and what it says. The error says why it did not do as it was asked.
@@ -182,6 +189,7 @@ pub enum Affiliation {
         holds: Beginning,
         restore: Option<RestoreId>,
         founding: Seal,
+        has_archive: bool,
         machine: Name,
     },
     /// `is_serving` says that its replicas have leaders, which a stray keeper's never do.

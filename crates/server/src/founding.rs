@@ -19,13 +19,14 @@ use twinrun_net::config::{Config, FOUNDING};
 use twinrun_net::{Connection, Listener, Node, Peer, Retries, Scope};
 use twinrun_proto::effect::Salt;
 use twinrun_proto::timeline::{
-    Affiliation, Arriving, Beginning, NotFounded, RestoreId, StandingAsk,
+    Affiliation, ArchiveChoice, Arriving, Beginning, NotFounded, RestoreId, StandingAsk,
 };
 use twinrun_proto::view::{Role, View};
 use twinrun_proto::{NodeId, Sealed, TimelineId};
 
+use crate::Sidecar;
 use crate::data_dir::{DataDir, Past};
-use crate::restored_disk::{FindUse, UseCheck};
+use crate::restored_disk::UseCheck;
 
 const ASK_TIME: Duration = Duration::from_secs(3);
 /// A lone keeper that does not serve may be a stray, so silent peers get this long to outvote it.
@@ -40,6 +41,7 @@ pub struct Newcomer {
     /// What its disk held at the start.
     past: Arc<Past>,
     use_check: Arc<UseCheck>,
+    has_archive: bool,
     /// Locked while it decides, so that it takes one history only.
     view: Arc<Mutex<Option<Arc<View>>>>,
 }
@@ -50,11 +52,13 @@ impl Newcomer {
         config: Config,
         data_dir: DataDir,
         past: Past,
-        find_use: Option<FindUse>,
+        sidecar: Option<&Sidecar>,
     ) -> Self {
+        let find_use = sidecar.and_then(|it| it.find_use.clone());
+        let has_archive = sidecar.is_some_and(|it| it.is_archiver);
         let use_check = UseCheck::new(past.restore_of(node.id()), find_use).into();
         let (config, past) = (config.into(), past.into());
-        Self { node, config, data_dir, past, use_check, view: Arc::default() }
+        Self { node, config, data_dir, past, use_check, has_archive, view: Arc::default() }
     }
 
     /// Returns once the keeper has a history on its disk. Fails if its data is of another. The
@@ -107,7 +111,7 @@ impl Newcomer {
     async fn answer(self, link: Connection) {
         answer(link, &self.node, async |ask| match ask {
             StandingAsk::Tell | StandingAsk::TellIfCopy => self.standing().map_err(refused),
-            StandingAsk::Found => self.found().await,
+            StandingAsk::Found(archive) => self.found(archive).await,
             _ => Err(refused("it has yet to join a cluster")),
         })
         .await;
@@ -134,6 +138,7 @@ impl Newcomer {
                     holds,
                     restore,
                     founding: self.config.founding_seal(),
+                    has_archive: self.has_archive,
                     machine,
                 }
             }
@@ -230,11 +235,12 @@ impl Newcomer {
         Ok(())
     }
 
-    async fn found(&self) -> Result<Affiliation, NotFounded> {
+    async fn found(&self, archive: ArchiveChoice) -> Result<Affiliation, NotFounded> {
         let first = &self.config.founders[0];
         if first.name != *self.node.name() {
             let asked =
-                survey::order(&self.node.dialer(), &first.address, StandingAsk::Found).await;
+                survey::order(&self.node.dialer(), &first.address, StandingAsk::Found(archive))
+                    .await;
             return asked
                 .map_err(|why| NotFounded::Unreachable(format!("{}: {why}", first.name)))?;
         }
@@ -256,6 +262,9 @@ impl Newcomer {
         let beginning = Beginning::Founding(new_salt());
         let founded = View { beginning, ..self.config.founding_view() };
         check_machines(&founded, &survey)?;
+        if archive == ArchiveChoice::Required {
+            check_archive(&survey)?;
+        }
         let founded = self.enter(with_new_history(founded)).map_err(refused)?;
         *view = Some(founded.clone());
         let machine = self.node.machine().clone();
@@ -331,7 +340,7 @@ pub async fn answer_as_member(
     answer(link, &node, async |ask| match ask {
         StandingAsk::Tell => Ok(standing),
         StandingAsk::TellIfCopy => Ok(as_copy.map_or(standing, Affiliation::Arriving)),
-        StandingAsk::Found => Err(already_founded(&node, view.history)),
+        StandingAsk::Found(_) => Err(already_founded(&node, view.history)),
         StandingAsk::FindNamesake => {
             let asker = asker.ok_or_else(|| refused("only a keeper may ask that"))?;
             let found = survey::find_keeper(&node.dialer(), &view, asker).await;
@@ -357,7 +366,7 @@ pub async fn answer(
     let may_read = !matches!(&link.peer, Peer::Client(it) if !it.scope.includes(Scope::Read));
     let (sender, mut receiver) = link.split();
     let standing = match timeout(ASK_TIME, receiver.recv()).await {
-        Ok(Ok(StandingAsk::Found)) if !may_found => Err(NotFounded::Forbidden),
+        Ok(Ok(StandingAsk::Found(_))) if !may_found => Err(NotFounded::Forbidden),
         Ok(Ok(StandingAsk::DiskMoved | StandingAsk::DiskCopied)) if !is_admin => {
             Err(NotFounded::Forbidden)
         }
@@ -369,6 +378,19 @@ pub async fn answer(
     sender.send(&Sealed::new((node.incarnation(), standing)));
     // A large view takes more than one write, so the link stays until the other end hangs up.
     let _ = timeout(ASK_TIME, receiver.recv()).await;
+}
+
+/// One keeper that has an archive binds the others to it.
+fn check_archive(survey: &Survey) -> Result<(), NotFounded> {
+    let has_one =
+        |it: &Witness| matches!(it.standing, Affiliation::Waiting { has_archive: true, .. });
+    survey.witnesses.iter().any(has_one).then_some(()).ok_or_else(|| {
+        refused(
+            "no keeper has an archive, so history would stay on their disks until those are full: \
+             start the keepers with --archive, or else add --without-archive and set a limit with \
+             `twinrun retention --keep-history`",
+        )
+    })
 }
 
 /// A reply needs only two replicas, so one machine that held two could take a commit with it.

@@ -174,7 +174,7 @@ impl Gate {
             let mut shown = self.shown.lock().clone();
             match ask {
                 StandingAsk::Tell | StandingAsk::TellIfCopy => {}
-                StandingAsk::Found => return Err(already_founded(&self.node, shown.history)),
+                StandingAsk::Found(_) => return Err(already_founded(&self.node, shown.history)),
                 StandingAsk::FindNamesake => return Err(refused("this keeper has not started")),
                 StandingAsk::DiskMoved => self.take_as_moved().await.map_err(refused)?,
                 StandingAsk::DiskCopied => self.take_as_copy(&mut shown).map_err(refused)?,

@@ -71,8 +71,7 @@ pub fn run(args: Args, sidecar: Option<Sidecar>) -> anyhow::Result<()> {
         let mut told_to_stop = pin!(shutdown_signal());
         let mut listener = node.listen().await?;
         tracing::info!(node = %node.name(), links = %listener.address(), http = %args.http, cores, "starting");
-        let find_use = sidecar.as_ref().and_then(|it| it.find_use.clone());
-        let newcomer = Newcomer::new(node.clone(), config, data_dir.clone(), past, find_use);
+        let newcomer = Newcomer::new(node.clone(), config, data_dir.clone(), past, sidecar.as_ref());
         let view = tokio::select! {
             view = newcomer.enter_cluster(&mut listener) => view?,
             error = folder.replaced(), if holds_data => return Err(error),

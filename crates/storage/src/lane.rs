@@ -95,6 +95,10 @@ impl Disk for Lane {
         self.shared.volume.is_full()
     }
 
+    fn has_room_for_log(&self) -> bool {
+        self.shared.volume.has_room_for_log()
+    }
+
     fn purge_log(&mut self) {
         self.shared.log.purge();
     }

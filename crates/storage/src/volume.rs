@@ -38,13 +38,21 @@ pub struct Closed;
 
 pub struct Volume {
     dir: File,
-    last_check: Mutex<Option<(Instant, bool)>>,
+    last_check: Mutex<Option<(Instant, Option<Usage>)>>,
     turn: Mutex<()>,
     log_syncs: AtomicUsize,
     waiting_writers: AtomicUsize,
     closed: AtomicBool,
     #[cfg(test)]
     pub refuses_writes: AtomicBool,
+}
+
+fn free(usage: Usage) -> u64 {
+    usage.size - usage.used
+}
+
+fn reserve(usage: Usage) -> u64 {
+    (usage.size / RESERVE_SHARE).min(RESERVE_BYTES_MAX)
 }
 
 impl Volume {
@@ -63,21 +71,30 @@ impl Volume {
 
     /// True while only the reserve is left, or a write is waiting.
     pub fn is_full(&self) -> bool {
+        !self.takes_writes(|usage| free(usage) >= reserve(usage))
+    }
+
+    /// The log's files are used again and again, so entries that write no rows need little of the
+    /// reserve. The other half is for the checkpoints that let those files go.
+    pub fn has_room_for_log(&self) -> bool {
+        self.takes_writes(|usage| free(usage) >= reserve(usage) / 2)
+    }
+
+    fn takes_writes(&self, has_room: impl FnOnce(Usage) -> bool) -> bool {
         if self.waiting_writers.load(Relaxed) > 0 {
-            return true;
+            return false;
         }
         let mut last_check = self.last_check.lock();
-        match *last_check {
-            Some((at, is_full)) if at.elapsed() < RECHECK => is_full,
-            _ => last_check.insert((Instant::now(), !self.has_room_for(0))).1,
-        }
+        let usage = match *last_check {
+            Some((at, usage)) if at.elapsed() < RECHECK => usage,
+            _ => last_check.insert((Instant::now(), self.usage().ok())).1,
+        };
+        usage.is_some_and(has_room)
     }
 
     /// Whether `bytes` fit without touching the reserve.
     fn has_room_for(&self, bytes: u64) -> bool {
-        self.usage().is_ok_and(|Usage { used, size }| {
-            size - used >= (size / RESERVE_SHARE).min(RESERVE_BYTES_MAX) + bytes
-        })
+        self.usage().is_ok_and(|usage| free(usage) >= reserve(usage) + bytes)
     }
 
     pub fn usage(&self) -> io::Result<Usage> {

@@ -190,10 +190,12 @@ fn create(args: &Args) -> anyhow::Result<()> {
     println!("Copy twinrun.toml and nodes/NAME.pem to each keeper, and run:");
     for Founder { name, address, .. } in &founders {
         println!(
-            "  at {address}: twinrun keeper --config twinrun.toml --credentials {name}.pem --data-dir DIR"
+            "  at {address}: twinrun keeper --config twinrun.toml --credentials {name}.pem --data-dir DIR --archive URL"
         );
     }
-    println!("When all of them run, found the cluster, once:");
+    println!(
+        "When all of them run, found the cluster, once. If they have no archive, add --without-archive:"
+    );
     println!(
         "  twinrun found --seed {} --ca {} --token-file {}",
         founders[0].address,

@@ -255,6 +255,18 @@ impl Cluster {
         }
     }
 
+    /// All disks are full but for their reserves, as when a cluster has outgrown them.
+    pub fn set_disks_on_reserve(&mut self, has_only_reserve: bool) {
+        for keeper in &self.keepers {
+            if std::mem::replace(&mut keeper.drive.lock().has_only_reserve, has_only_reserve)
+                != has_only_reserve
+            {
+                info!(host = %self.name(keeper.host), has_only_reserve, "fault: only the reserve is left");
+                keeper.wake_all(&mut self.world);
+            }
+        }
+    }
+
     pub fn set_memory_full(&mut self, keeper: Host, is_full: bool) {
         info!(host = %self.name(keeper), is_full, "fault: full memory");
         self.keepers[keeper.index()].drive.lock().is_memory_full = is_full;
@@ -325,6 +337,7 @@ impl Cluster {
         self.world.network.tampering = None;
         self.outside.services = Services::SOUND;
         self.set_archive_down(false);
+        self.set_disks_on_reserve(false);
         self.keepers().into_iter().for_each(|keeper| self.set_disk_full(keeper, false));
         for host in self.nodes() {
             self.clear_faults(host);

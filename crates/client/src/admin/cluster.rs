@@ -16,12 +16,10 @@ use twinrun_proto::timeline::Affiliation;
 use twinrun_proto::view::{Node, REPLICAS, Role, View};
 use twinrun_proto::{Entity, Name, NodeId, ShardId};
 
-use super::{Admin, ArchiveReport, QueueReport, ask, natural, rfc3339, sum_queues, zones};
+use super::{Admin, ArchiveReport, QueueReport, ask, disks, natural, rfc3339, sum_queues, zones};
 use crate::calls::Destination;
 use crate::{Error, Question, survey};
 
-/// The same as in the alert `DiskFilling`.
-const DISK_WARNING_DAYS: f64 = 7.0;
 const HOT_ENTITIES: usize = 10;
 /// A survey costs a connection, so it is kept for keepers that have not answered by then.
 const SURVEY_AFTER: Duration = Duration::from_millis(100);
@@ -60,6 +58,9 @@ pub struct NodeReport {
     /// At the rate of the last hours, if a keeper's disk has been filling.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_full_in_days: Option<f64>,
+    /// The kind of data that has grown fastest on it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disk_grows_by: Option<&'static str>,
     /// A keeper's own, since its process started. Absent if it did not answer.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub counters: Option<BTreeMap<String, u64>>,
@@ -313,14 +314,9 @@ fn reaches_a_worker(lanes: &[LaneStatus]) -> bool {
 }
 
 fn full_disks(view: &View, statuses: &Statuses) -> impl Iterator<Item = String> {
-    statuses.iter().filter_map(|(keeper, lanes)| {
-        let name = view.name_of(*keeper);
-        if lanes.iter().any(|lane| lane.is_disk_full) {
-            return Some(format!("the disk of {name} is full"));
-        }
-        let days = days_until_full(lanes).filter(|days| *days < DISK_WARNING_DAYS)?;
-        Some(format!("the disk of {name} will be full in {days} days"))
-    })
+    statuses
+        .iter()
+        .filter_map(|(keeper, lanes)| disks::warning(&view.name_of(*keeper).to_string(), lanes))
 }
 
 fn full_memories(view: &View, statuses: &Statuses) -> impl Iterator<Item = String> {
@@ -353,12 +349,6 @@ fn unerased_folders(view: &View, statuses: &Statuses) -> impl Iterator<Item = St
             )
         })
     })
-}
-
-/// To one decimal.
-fn days_until_full(lanes: &[LaneStatus]) -> Option<f64> {
-    let time = lanes.iter().filter_map(|lane| lane.disk_full_in).min()?;
-    Some((time.as_secs_f64() / 8640.0).floor() / 10.0)
 }
 
 fn waiting_split(view: &View) -> Option<String> {
@@ -436,7 +426,8 @@ fn nodes(view: &View, statuses: &Statuses, mut opinions: Opinions) -> Vec<NodeRe
             Role::Worker => worker_health(opinions.remove(id).unwrap_or_default()),
         },
         machine: node.machine.clone(),
-        disk_full_in_days: lanes(id).and_then(days_until_full),
+        disk_full_in_days: lanes(id).and_then(disks::days_until_full),
+        disk_grows_by: lanes(id).and_then(disks::fastest_growing).map(|(part, _)| part.name()),
         zone: node.zone.clone(),
         build: node.build.map(|build| build.to_string()),
         counters: lanes(id).map(|it| sum_counters(it.iter())),

@@ -9,6 +9,7 @@ mod catalog;
 mod census;
 mod cluster;
 mod commits;
+mod disks;
 mod divergences;
 mod effects;
 mod entities;

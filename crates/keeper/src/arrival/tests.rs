@@ -36,8 +36,11 @@ fn arriving(name: &str, machine: &str, is_away: bool) -> Answer {
 }
 
 fn empty(name: &str) -> Answer {
-    let (holds, restore, founding) = Default::default();
-    (NodeId::of(name), Affiliation::Waiting { holds, restore, founding, machine: name.into() })
+    let (holds, restore, founding, has_archive) = Default::default();
+    (
+        NodeId::of(name),
+        Affiliation::Waiting { holds, restore, founding, has_archive, machine: name.into() },
+    )
 }
 
 fn awaits(names: &[&str]) -> Admission {

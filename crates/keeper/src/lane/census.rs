@@ -6,6 +6,7 @@ use twinrun_proto::view::Change;
 use twinrun_proto::{Moment, NodeId, ShardId};
 
 use super::Lane;
+use super::disk_trend::{Sample, bytes_by_part};
 use crate::asker::Asker;
 use crate::directory::{Attendance, Balancer, Census};
 use crate::io::Gathering;
@@ -37,7 +38,12 @@ impl Lane {
     pub(super) fn poll_census(&mut self) {
         let now = self.env.now.moment;
         self.report_settled_shards();
-        self.disk_trend.poll(self.env.now.moment, || self.local.disk.usage());
+        self.disk_trend.poll(now, || {
+            Some(Sample {
+                usage: self.local.disk.usage()?,
+                parts: bytes_by_part(self.replicas.values()),
+            })
+        });
         if now < self.balancing.next_census {
             return;
         }

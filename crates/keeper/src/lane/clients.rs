@@ -9,6 +9,7 @@ use twinrun_proto::client::{Ask, Call, Reply, ToClient};
 use twinrun_proto::outcome::Refusal;
 
 use super::Lane;
+use super::disk_trend::bytes_by_part;
 use crate::asker::Asker;
 use crate::io::Gathering;
 use crate::leader::EntityAsk;
@@ -165,6 +166,7 @@ impl Lane {
             is_disk_full: env.is_disk_full,
             memory: self.local.disk.memory(),
             disk_full_in: self.disk_trend.time_until_full(),
+            disk_use: self.disk_trend.disk_use(bytes_by_part(self.replicas.values())),
             sync_ms: self.local.disk.sync_time().unwrap_or_default().as_millis() as u64,
             is_stopping: self.local.fitness.is_draining,
             awaits_worker,

@@ -24,7 +24,7 @@ use super::context::Context;
 use super::invocation::Invocation;
 use super::key_expiry::{KeyExpiry, too_early};
 use super::padded_keys;
-use super::questions::{lost, out_of_reach, still_running};
+use super::questions::{disk_is_full, lost, out_of_reach, still_running};
 use super::queues::Queues;
 use super::read_shedding::ReadShedding;
 use super::timing::EASE_IN_FOR;
@@ -180,6 +180,10 @@ impl Admission {
                         cx.proposal.push(item);
                     }
                 }
+            }
+            // It would add a row.
+            EntityAsk::Cancel(..) if cx.env.is_disk_full => {
+                cx.out.reply(asker, disk_is_full(cx.env))
             }
             EntityAsk::Cancel(cancellation, reach, nonce) => {
                 let key = cancellation.key_id();

@@ -153,7 +153,7 @@ impl ShardPolicies {
             proposal
                 .questions
                 .audit(asker, Operation::of_policies(proposal.shard, &policies, token));
-            if !proposal.questions.has_room(env) || env.is_disk_full {
+            if !proposal.questions.has_room(env) || !env.has_room_for_log {
                 // They are turned away, and must not be followed with no record.
                 return proposal.ask(env, (asker, 0), Item::Policies(Box::new(sealed)), out);
             }

@@ -50,7 +50,7 @@ impl Questions {
         if !self.has_room_for(env, answer_bytes) {
             put_off(asker, out);
             false
-        } else if env.is_disk_full {
+        } else if !env.has_room_for_log {
             out.reply(asker, disk_is_full(env));
             false
         } else {

@@ -244,7 +244,7 @@ fn judge(env: &Env, call: &Invocation, queues: &Queues, budget: &Budget) -> Verd
     let admits = |entity, size| budget.admits(Class::Call, (handler, caller, entity), size);
     let has_paused = !queues.view.paused_handlers.is_empty();
     let lacks_memory = env.memory.is_exceeded() || env.now.moment < budget.peer_lacks_memory_until;
-    let refusal = if env.is_disk_full {
+    let refusal = if env.is_disk_full && !(request.is_query() && env.has_room_for_log) {
         disk_is_full(env)
     } else if lacks_memory && !request.is_query() && !request.is_deletion() {
         Reply::Overloaded

@@ -1,6 +1,7 @@
 //! What a replica tells operators and the directory about itself.
 
 use twinrun_proto::admin::{ReplicaRole, ShardStatus};
+use twinrun_proto::disk::Table;
 use twinrun_proto::fence::Fence;
 use twinrun_proto::view::{ShardEpoch, View};
 use twinrun_proto::{Moment, NodeId, Quorum};
@@ -57,7 +58,11 @@ impl Replica {
     }
 
     pub fn file_bytes(&self) -> u64 {
-        self.state.tables.store.file_bytes()
+        Table::ALL.into_iter().map(|table| self.table_bytes(table)).sum()
+    }
+
+    pub fn table_bytes(&self, table: Table) -> u64 {
+        self.state.tables.store.file_bytes(table)
     }
 
     pub fn is_new_on_disk(&self) -> bool {

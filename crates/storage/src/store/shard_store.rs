@@ -281,12 +281,8 @@ impl Store for ShardStore {
         }
     }
 
-    fn file_bytes(&self) -> u64 {
-        Table::ALL
-            .into_iter()
-            .flat_map(|table| self.layers.bundles(table))
-            .map(|it| it.bytes())
-            .sum()
+    fn file_bytes(&self, table: Table) -> u64 {
+        self.layers.bundles(table).iter().map(|it| it.bytes()).sum()
     }
 
     fn scan(&mut self) -> Box<dyn Scan> {

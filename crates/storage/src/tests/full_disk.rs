@@ -20,7 +20,7 @@ fn writes_and_checkpoints_wait_for_room() {
     let ticket = disk.write(vec![(SHARD, LogWrite::Append(entries.clone()))]);
     fill(&mut *store, 0..200, &mut rows);
     store.checkpoint("head".into());
-    eventually(|| disk.is_full());
+    eventually(|| disk.is_full() && !disk.has_room_for_log());
     assert_eq!(drain(store.scan()).as_ref(), Ok(&rows));
     assert_eq!(store.get(Table::Ids, &filler(1, 16)), Ok(Some(filler(!1, 40).to_vec().into())));
     assert_eq!((disk.synced(), store.is_saving(), store.is_congested()), (0, true, true));

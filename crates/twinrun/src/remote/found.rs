@@ -11,10 +11,20 @@ use super::{Output, Target};
 #[command(after_help = "\
 Every founder must be running, with an empty data directory. Run this once in a cluster's life, and \
 keep it out of scripts that run at boot. Keepers that are restored or upgraded do not need it.")]
-pub struct Args {}
+pub struct Args {
+    /// Found it even if no keeper has --archive. History then stays on the keepers' disks, and fills
+    /// them unless `twinrun retention --keep-history` limits it
+    #[arg(long, env = "TWINRUN_WITHOUT_ARCHIVE")]
+    without_archive: bool,
+}
 
-pub async fn run(target: &Target, output: Output) -> anyhow::Result<()> {
-    let history = target.access()?.found(target.patience()).await.map_err(as_problem)?.to_string();
+pub async fn run(args: Args, target: &Target, output: Output) -> anyhow::Result<()> {
+    let (access, patience) = (target.access()?, target.patience());
+    let founded = match args.without_archive {
+        true => access.found_without_archive(patience).await,
+        false => access.found(patience).await,
+    };
+    let history = founded.map_err(as_problem)?.to_string();
     output
         .show(&json!({"history": history}), || format!("founded a cluster with timeline {history}"))
 }

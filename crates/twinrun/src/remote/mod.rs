@@ -120,8 +120,8 @@ pub struct Remote<A: clap::Args> {
 /// Ends the process with the status that the outcome calls for.
 pub fn run(command: Command) -> ! {
     std::process::exit(match command {
-        Command::Found(Remote { output, target, .. }) => {
-            finish(found::run(&target, output), output)
+        Command::Found(Remote { args, output, target }) => {
+            finish(found::run(args, &target, output), output)
         }
         Command::Invoke(remote) => remote.run_about(invoke::Args::only_entity, invoke::run),
         Command::Delete(remote) => remote.run_about(|args| Some(args.entity.clone()), delete::run),

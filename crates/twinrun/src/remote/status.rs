@@ -38,7 +38,10 @@ fn describe(cluster: &Cluster) -> String {
     parts.extend(cluster.archive.as_ref().and_then(|it| it.describe()));
     let disk = |node: &NodeReport| Some(format!("{}: {}", node.name, node.disk.as_ref()?));
     parts.extend(cluster.nodes.iter().filter_map(disk));
-    let days = |node: &NodeReport| Some(format!("{} {}", node.name, node.disk_full_in_days?));
+    let days = |node: &NodeReport| {
+        let cause = node.disk_grows_by.map(|part| format!(" (most by {part})")).unwrap_or_default();
+        Some(format!("{} {}{cause}", node.name, node.disk_full_in_days?))
+    };
     let days = Vec::from_iter(cluster.nodes.iter().filter_map(days));
     parts.extend(
         (!days.is_empty()).then(|| format!("days until a disk is full: {}", days.join(", "))),

@@ -16,7 +16,7 @@ const FOUNDERS: [&str; 3] = ["keeper-0", "keeper-1", "keeper-2"];
 const A_WHILE: Duration = Duration::from_secs(2);
 
 fn found(dir: &Path) -> Result<String, String> {
-    twinrun(dir, &["found", "--cluster", ".", "--wait", "60"])
+    twinrun(dir, &["found", "--cluster", ".", "--wait", "60", "--without-archive"])
 }
 
 fn data_dir<'a>(cluster: &'a Cluster, keeper: &str) -> &'a Path {
@@ -52,6 +52,8 @@ fn empty_founders_wait_for_one_command_which_cannot_be_repeated() {
     assert!(early.contains("keeper-2 does not answer"), "{early}");
 
     cluster.restart("keeper-2").unwrap();
+    let unarchived = twinrun(dir.path(), &["found", "--cluster", ".", "--wait", "60"]).unwrap_err();
+    assert!(unarchived.contains("no keeper has an archive"), "{unarchived}");
     let outcomes = std::thread::scope(|scope| {
         [(); 4].map(|()| scope.spawn(|| found(dir.path()))).map(|it| it.join().unwrap())
     });
@@ -167,7 +169,8 @@ fn nothing_is_founded_over_disks_that_were_mounted_late() {
     });
 
     FOUNDERS.iter().for_each(|it| fs::rename(volume(it), data_dir(&cluster, it)).unwrap());
-    twinrun(dir.path(), &["found", "--cluster", ".", "--wait", "1"]).unwrap_err();
+    twinrun(dir.path(), &["found", "--cluster", ".", "--wait", "1", "--without-archive"])
+        .unwrap_err();
     FOUNDERS.iter().for_each(|keeper| assert_stops_at_the_change(&mut cluster, keeper));
     FOUNDERS.iter().for_each(|keeper| cluster.restart(keeper).unwrap());
     cluster.wait_until_ready().unwrap();

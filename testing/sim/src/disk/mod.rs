@@ -246,6 +246,8 @@ impl Image {
 pub(crate) struct Drive {
     pub image: Image,
     pub is_full: bool,
+    /// It says that it is full, and still takes writes.
+    pub has_only_reserve: bool,
     pub is_memory_full: bool,
     /// Its stores fetch IDs, as real ones do whose locators have outgrown their memory.
     pub fetches_ids: bool,
@@ -424,6 +426,11 @@ impl Disk for LaneDisk {
     }
 
     fn is_full(&self) -> bool {
-        self.drive.lock().is_full
+        let drive = self.drive.lock();
+        drive.is_full || drive.has_only_reserve
+    }
+
+    fn has_room_for_log(&self) -> bool {
+        !self.drive.lock().is_full
     }
 }

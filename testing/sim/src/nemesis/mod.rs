@@ -238,7 +238,12 @@ impl Nemesis<'_> {
             }
             Trouble::FullDisk => {
                 self.cluster.set_disk_full(keeper, true);
-                self.later(move |it| it.set_disk_full(keeper, false));
+                // In some seeds the others are nearly as full.
+                self.cluster.set_disks_on_reserve(self.cluster.plan.seed % 11 == 9);
+                self.later(move |it| {
+                    it.set_disk_full(keeper, false);
+                    it.set_disks_on_reserve(false);
+                });
             }
             Trouble::FullMemory => {
                 self.cluster.set_memory_full(keeper, true);

@@ -81,6 +81,7 @@ fn two_keepers_may_restart_in_quick_succession_beside_a_rehearsals_disk() {
     }
 }
 
+/// Other files have taken even the reserve.
 #[test]
 #[should_panic(expected = "nothing can be read")]
 fn a_shard_whose_disks_are_full_serves_reads() {

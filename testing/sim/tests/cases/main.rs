@@ -20,6 +20,7 @@ mod five_replicas;
 mod forced_elections;
 mod forgotten_moves;
 mod foundings;
+mod full_disks;
 mod known_issues;
 mod lineages;
 mod lists;
