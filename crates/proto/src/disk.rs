@@ -15,6 +15,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::parcels::{DirectFilling, Filling, Parcels, ScannedParcels};
 use crate::time::Date;
 use crate::{Name, ShardId, Timestamp};
 
@@ -116,6 +117,11 @@ pub trait Disk: Send {
     /// it leaves nothing behind. It is filled with a whole snapshot before that checkpoint, so it
     /// must spill to disk as it grows.
     fn stage(&mut self, shard: ShardId) -> Box<dyn Store>;
+
+    /// As [`Disk::stage`], for a store that takes its rows from a peer's [`Store::parcels`].
+    fn stage_filling(&mut self, shard: ShardId, term: RowFn<u64>) -> Box<dyn Filling> {
+        Box::new(DirectFilling::new(self.stage(shard), term))
+    }
 
     /// As [`Disk::stage`], but the store starts with the rows of a fork of another shard's store on
     /// this disk. The two share the files that those rows are in.
@@ -455,6 +461,11 @@ pub trait Store: Send {
         })
         .map(|()| rows);
         Box::new(Finished(Some(rows)))
+    }
+
+    /// The rows of a [`Store::scan`] that are not left out, in parcels of about this size.
+    fn parcels(&mut self, is_left_out: RowFn<bool>, parcel_bytes: usize) -> Box<dyn Parcels> {
+        Box::new(ScannedParcels { scan: self.scan(), is_left_out, parcel_bytes })
     }
 
     /// Keeps the rows as they are now for [`Disk::stage_fork`], and copies none.

@@ -57,6 +57,7 @@ pub mod lists;
 pub mod names;
 pub mod order;
 pub mod outcome;
+pub mod parcels;
 pub mod positions;
 mod prefetch;
 pub mod proof;

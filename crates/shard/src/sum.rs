@@ -18,13 +18,18 @@ impl Sum {
 
     pub fn add_rows(&mut self, rows: &[Row]) {
         for row in rows {
-            self.replace(0, row_digest(key_seal(row.table, &row.key), Some(&row.value)));
+            self.replace(0, Self::term(row.table, &row.key, &row.value));
         }
     }
 
     /// Adds a row of which only the value's seal is known.
     pub(crate) fn add_sealed(&mut self, table: Table, key: &[u8], value: Seal) {
         self.replace(0, key_seal(table, key).then(value).0);
+    }
+
+    /// What one row adds to [`Sum::seal`].
+    pub fn term(table: Table, key: &[u8], value: &[u8]) -> u64 {
+        row_digest(key_seal(table, key), Some(value))
     }
 
     pub fn seal(self) -> Seal {

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use twinrun_proto::disk::{
-    Damaged, Disk, LogEntry, LogWrite, Memory, Opened, Store, StoreFork, Task, Tombstone, Usage,
+    Damaged, Disk, LogEntry, LogWrite, Memory, Opened, RowFn, Store, StoreFork, Task, Tombstone,
+    Usage,
 };
+use twinrun_proto::parcels::Filling;
 use twinrun_proto::{Name, ShardId};
 
 use crate::log::SyncProgress;
-use crate::store::{Loaded, ShardStore, load_fork};
+use crate::store::{Loaded, ShardStore, Unpacking, load_fork};
 use crate::{Shared, Wake};
 
 pub struct Lane {
@@ -45,6 +47,11 @@ impl Disk for Lane {
 
     fn stage(&mut self, shard: ShardId) -> Box<dyn Store> {
         Box::new(ShardStore::stage(self.shared.clone(), Loaded::empty(shard), self.wake.clone()))
+    }
+
+    fn stage_filling(&mut self, shard: ShardId, term: RowFn<u64>) -> Box<dyn Filling> {
+        let store = ShardStore::stage(self.shared.clone(), Loaded::empty(shard), self.wake.clone());
+        Box::new(Unpacking::start(&self.shared, store, term))
     }
 
     fn stage_fork(&mut self, shard: ShardId, fork: &StoreFork) -> Box<dyn Task<Box<dyn Store>>> {

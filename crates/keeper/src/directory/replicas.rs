@@ -89,7 +89,7 @@ impl<'a> Planner<'a> {
 
     fn best(&self) -> Option<Move> {
         let survey = self.survey;
-        let targets = survey.targets()?;
+        let free = survey.targets()?;
         let mean = self.loads.total() / survey.available().count() as f64;
         let excess = |keeper| self.loads.on(keeper) / mean - 1.0;
 
@@ -101,8 +101,11 @@ impl<'a> Planner<'a> {
         for (shard, placement) in self.unplanned() {
             let is_whole = survey.is_whole(shard, placement) && !survey.is_splitting(shard);
             for from in placement.replicas.into_iter().filter(|it| self.may_leave(shard, *it)) {
-                for candidate in targets.iter().map(|&to| Move { shard, from, to }) {
+                for candidate in survey.available().map(|to| Move { shard, from, to }) {
                     let merit = self.merit(candidate);
+                    if !merit.is_needed && !free.contains(&candidate.to) {
+                        continue;
+                    }
                     let evens = merit.zones_gained == 0
                         && from != placement.preferred_node()
                         && !survey.is_full(candidate.to)
@@ -123,7 +126,6 @@ impl<'a> Planner<'a> {
                         && best.is_none_or(|(best, _)| merit > best)
                         && self.is_apart(candidate)
                         && !self.hinders_founding(candidate)
-                        && (merit.zones_gained >= 0 || !self.can_wait_for_its_zone(candidate))
                     {
                         best = Some((merit, candidate));
                     }
@@ -131,13 +133,6 @@ impl<'a> Planner<'a> {
             }
         }
         best.map(|(_, best)| best)
-    }
-
-    /// Whether a replica has a keeper to go to that keeps the shard's zones, even if that one is busy
-    /// with another move.
-    fn can_wait_for_its_zone(&self, Move { shard, from, .. }: Move) -> bool {
-        let mut moves = self.survey.available().map(|to| Move { shard, from, to });
-        moves.any(|it| self.merit(it).zones_gained >= 0 && self.is_apart(it))
     }
 
     fn unplanned(&self) -> impl Iterator<Item = (ShardId, &Placement)> {

@@ -30,7 +30,8 @@ pub struct Census {
 /// A move must narrow the gap by this share of what it moves, or loads that vary would never settle.
 pub const WORTHWHILE: f64 = 0.3;
 
-/// How many shards may be moving in the whole cluster. Each keeper takes in one at a time.
+/// How many shards may be moving in the whole cluster. Each keeper takes in one at a time, unless
+/// they must leave a keeper that is dead or draining.
 const MOVING: usize = 4;
 
 /// Replicas leave a disk that is fuller than this. The rest is for merges, and for growth until they have.

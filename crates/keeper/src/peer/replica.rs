@@ -1,7 +1,8 @@
 //! What the replicas of one shard say to each other.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinrun_proto::disk::{LogId, Row};
+use twinrun_proto::disk::LogId;
 use twinrun_proto::proof::Proven;
 use twinrun_proto::{NodeId, Sealed, ShardId};
 use twinrun_replication::{Lineage, Membership, Packet};
@@ -65,8 +66,8 @@ pub struct Chunk {
     pub membership: Membership,
     pub lineage: Sealed<Lineage>,
     pub term_ends: Sealed<TermEnds>,
-    /// `None` after the last rows.
-    pub rows: Option<Vec<Row>>,
+    /// See [`twinrun_proto::parcels`]. It is empty if the source had none ready, and `None` after the last.
+    pub parcel: Option<Bytes>,
 }
 
 /// A leader's word that its shard no longer needs a keeper's replica.

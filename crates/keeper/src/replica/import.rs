@@ -4,13 +4,15 @@
 //! the rows must add up to the head's sum. A fork has proofs too, so the lineage must be the leader's.
 //! The old store stays until the copy is checked and on disk.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use twinrun_proto::disk::{LogId, Row, Store};
+use twinrun_proto::disk::{Damaged, LogId, Store};
+use twinrun_proto::parcels::{Filled, Filling};
 use twinrun_proto::{Moment, NodeId, ShardId, TimelineId};
 use twinrun_replication::{Lineage, Log, Membership, Replicator};
-use twinrun_shard::{Head, Sum, TermEnds, WARM_KEYS};
+use twinrun_shard::{Head, Sum, TermEnds};
 
 use super::head::stored_head;
 use super::timing::{
@@ -60,15 +62,36 @@ pub struct Snapshot {
     pub membership: Membership,
     pub lineage: Lineage,
     pub term_ends: TermEnds,
-    pub store: Box<dyn Store>,
 }
 
-#[derive(PartialEq, Eq)]
 enum ImportStage {
-    /// With the sum of the rows so far.
-    Filling(Sum),
-    Checked,
-    Saving,
+    Filling(Box<dyn Filling>),
+    /// All parcels have come, and the last may have yet to be unpacked.
+    Closed(Box<dyn Filling>),
+    Saving(Box<dyn Store>),
+}
+
+impl ImportStage {
+    /// Returns false if the rows do not add up to the head's sum.
+    fn advance(&mut self, snapshot: &Snapshot) -> Result<bool, Damaged> {
+        let filled = match self {
+            Self::Filling(filling) | Self::Closed(filling) => filling.poll()?,
+            Self::Saving(store) => return store.check().map(|()| true),
+        };
+        let Some(Filled { mut store, sum }) = filled else { return Ok(true) };
+        let Snapshot { head, membership, lineage, .. } = snapshot;
+        let is_sound = sum == head.sum.seal().0;
+        if is_sound {
+            // This must not wait for the old store: if that is damaged, it may be saving for ever.
+            store.checkpoint(stored_head(head, membership, lineage));
+            *self = Self::Saving(store);
+        }
+        Ok(is_sound)
+    }
+
+    fn awaits_disk(&self) -> bool {
+        !matches!(self, Self::Filling(filling) if !filling.is_congested())
+    }
 }
 
 impl Session {
@@ -76,6 +99,10 @@ impl Session {
         let (source, scan, next_chunk, snapshot) = Default::default();
         let (pull_at, pulled, heard) = (start, (0, start), start);
         Self { id, source, scan, next_chunk, pull_at, pulled, heard, snapshot }
+    }
+
+    fn awaits_disk(&self) -> bool {
+        self.snapshot.as_ref().is_some_and(|(_, stage)| stage.awaits_disk())
     }
 
     fn is_filling(&self) -> bool {
@@ -116,7 +143,6 @@ impl Import {
         &mut self,
         env: &Env,
         local: &mut Local,
-        out: &mut Out,
         replicator: &Replicator,
         chunk: Chunk,
     ) {
@@ -134,21 +160,21 @@ impl Import {
         let is_sound = chunk.head.index() >= self.min_index
             && is_proven(self.shard, env.view.history, &chunk)
             && continues(replicator.log(), chunk.head.last_entry());
-        let Chunk { scan, number, head, membership, lineage, term_ends, rows, .. } = chunk;
+        let Chunk { scan, number, head, membership, lineage, term_ends, parcel, .. } = chunk;
         if session.snapshot.is_none()
             && is_sound
             && let Some(lineage) = lineage.open().filter(|it| replicator.may_install(it))
         {
-            let (term_ends, store) =
-                (term_ends.open().unwrap_or_default(), local.disk.stage(self.shard));
-            let snapshot = Snapshot { head, membership, lineage, term_ends, store };
-            session.snapshot = Some((snapshot, ImportStage::Filling(Sum::default())));
+            let term_ends = term_ends.open().unwrap_or_default();
+            let filling = local.disk.stage_filling(self.shard, Arc::new(Sum::term));
+            let snapshot = Snapshot { head, membership, lineage, term_ends };
+            session.snapshot = Some((snapshot, ImportStage::Filling(filling)));
             session.scan = scan;
         }
         // A repeated first pull begins another scan if the source has restarted, or has served another
         // session of this node meanwhile.
-        let Some((snapshot, progress)) =
-            session.snapshot.as_mut().filter(|(it, _)| (session.scan, it.head) == (scan, head))
+        let Some((snapshot, ImportStage::Filling(mut filling))) =
+            session.snapshot.take().filter(|(it, _)| (session.scan, it.head) == (scan, head))
         else {
             return self.try_other_source(env, local);
         };
@@ -160,20 +186,14 @@ impl Import {
         }
         (session.next_chunk, session.heard, session.pull_at) = (number + 1, now, now);
         self.advanced_at = now;
-        match (rows, progress) {
-            (Some(rows), ImportStage::Filling(sum)) => {
-                sum.add_rows(&rows);
-                put_rows(&mut *snapshot.store, &rows);
-            }
-            (None, progress) if *progress == ImportStage::Filling(head.sum) => {
-                *progress = ImportStage::Checked;
-            }
-            _ => {
-                tracing::warn!(shard = %self.shard, "a snapshot's rows do not match its head");
-                self.tell_source(out, ReplicaMessage::Recheck);
-                self.try_other_source(env, local);
-            }
-        }
+        let stage = if let Some(parcel) = parcel {
+            filling.add(parcel);
+            ImportStage::Filling(filling)
+        } else {
+            filling.close();
+            ImportStage::Closed(filling)
+        };
+        session.snapshot = Some((snapshot, stage));
     }
 
     pub fn handle_refusal(&mut self, env: &Env, local: &mut Local, session: u64) {
@@ -182,37 +202,40 @@ impl Import {
         }
     }
 
-    /// Returns the snapshot once it has replaced the old store on disk. `sources` are tried in turn.
+    /// Returns the snapshot once its store has replaced the old store on disk. `sources` are tried in turn.
     pub fn poll(
         &mut self,
         env: &Env,
         local: &mut Local,
         out: &mut Out,
         sources: &[NodeId],
-    ) -> Option<Snapshot> {
+    ) -> Option<(Snapshot, Box<dyn Store>)> {
         let now = env.now.moment;
-        if let Some(Err(damage)) = self.session.snapshot.as_ref().map(|(it, _)| it.store.check()) {
-            tracing::error!(shard = %self.shard, %damage, "a snapshot is damaged on this disk");
-            self.try_other_source(env, local);
+        match self.session.snapshot.as_mut().map(|(snapshot, stage)| stage.advance(snapshot)) {
+            None | Some(Ok(true)) => {}
+            Some(Ok(false)) => {
+                tracing::warn!(shard = %self.shard, "a snapshot's rows do not match its head");
+                self.tell_source(out, ReplicaMessage::Recheck);
+                self.try_other_source(env, local);
+            }
+            Some(Err(damage)) => {
+                tracing::error!(shard = %self.shard, %damage, "a snapshot is damaged on this disk");
+                self.try_other_source(env, local);
+            }
         }
         let session = &mut self.session;
-        if let Some((snapshot, progress)) = &mut session.snapshot {
-            // This must not wait for the old store: if that is damaged, it may be saving for ever.
-            if *progress == ImportStage::Checked {
-                let Snapshot { head, membership, lineage, store, .. } = snapshot;
-                store.checkpoint(stored_head(head, membership, lineage));
-                *progress = ImportStage::Saving;
+        match session.snapshot.take() {
+            Some((snapshot, ImportStage::Saving(store))) if !store.is_saving() => {
+                return Some((snapshot, store));
             }
-            if *progress == ImportStage::Saving && !snapshot.store.is_saving() {
-                return session.snapshot.take().map(|(snapshot, _)| snapshot);
+            unfinished => session.snapshot = unfinished,
+        }
+        if session.awaits_disk() {
+            (session.heard, session.pull_at) = (now, now + BREATHER);
+            if now - session.pulled.1 > KEEP_ALIVE {
+                self.pull(env, out, self.session.pulled.0);
             }
-            if *progress == ImportStage::Saving || snapshot.store.is_congested() {
-                (session.heard, session.pull_at) = (now, now + BREATHER);
-                if now - session.pulled.1 > KEEP_ALIVE {
-                    self.pull(env, out, self.session.pulled.0);
-                }
-                return None;
-            }
+            return None;
         }
         self.has_timed_out |= now - session.heard >= self.patience;
         if now - session.heard.max(env.resumed_at) > self.patience * WAITS_FOR_SOURCE {
@@ -238,9 +261,7 @@ impl Import {
 
     /// Whether it has stalled, and not for want of a source.
     pub fn finds_disk_stuck(&self, now: Moment) -> bool {
-        let is_congested = |(snapshot, _): &(Snapshot, _)| snapshot.store.is_congested();
-        self.is_stalled(now)
-            && (self.is_saving() || self.session.snapshot.as_ref().is_some_and(is_congested))
+        self.is_stalled(now) && self.session.awaits_disk()
     }
 
     pub fn next_wake(&self) -> Moment {
@@ -278,13 +299,4 @@ fn is_proven(shard: ShardId, history: TimelineId, Chunk { head, membership, .. }
 /// A later leader's log holds every commit. One that it lacks was lost in a forced recovery.
 fn continues(log: &Log, head: LogId) -> bool {
     log.holds(head) || head >= log.last()
-}
-
-fn put_rows(store: &mut dyn Store, rows: &[Row]) {
-    let tables = rows.chunk_by(|one, next| one.table == next.table);
-    for rows in tables.flat_map(|rows| rows.chunks(WARM_KEYS)) {
-        let hashes: Vec<_> = rows.iter().map(|row| store.hasher().key(&row.key).hash).collect();
-        store.warm_for_write(rows[0].table, &hashes);
-        rows.iter().for_each(|row| store.put(row.table, &row.key, Some(&row.value)));
-    }
 }

@@ -1,11 +1,13 @@
-//! When a replica gives a copy of its store, and when it takes one. `export` and `import` move the rows.
+//! When a replica gives a copy of its store, and when it takes one. `export`, `feed` and `import` move the rows.
 
-use twinrun_proto::Moment;
+use rand::Rng;
 use twinrun_proto::disk::{Damaged, Store};
-use twinrun_replication::Checkpoint;
+use twinrun_proto::{Moment, Sealed};
+use twinrun_replication::{Checkpoint, Membership};
 use twinrun_shard::{Head, TermEnds};
 
 use super::export::Export;
+use super::feed::Feed;
 use super::import::{Import, Snapshot};
 use super::local::Local;
 use super::split_upkeep::SplitUpkeep;
@@ -14,7 +16,7 @@ use super::upkeep::Upkeep;
 use super::{Replica, new_state, send};
 use crate::env::Env;
 use crate::out::Out;
-use crate::peer::replica::ReplicaMessage;
+use crate::peer::replica::{Chunk, ReplicaMessage};
 
 impl Replica {
     /// A copy of the store as it is now, if this replica leads and takes requests.
@@ -24,19 +26,36 @@ impl Replica {
         now: Moment,
     ) -> Option<Export> {
         self.leader.as_ref()?;
-        self.export(0, types, now)
+        self.membership_of_copy()?;
+        Some(Export::start(&mut self.state, types, now))
     }
 
-    pub(super) fn export(
-        &mut self,
-        session: u64,
-        types: Option<&[twinrun_proto::Name]>,
-        now: Moment,
-    ) -> Option<Export> {
+    /// `None` if it has no store to give.
+    fn membership_of_copy(&self) -> Option<&Membership> {
         let membership = self.replicator.log().membership_at(self.state.head().index());
-        let membership = membership.filter(|_| !self.is_copying())?.clone();
-        let lineage = self.replicator.lineage_through(self.state.head().last_entry());
-        Some(Export::start(&mut self.state, membership, lineage, session, types, now))
+        membership.filter(|_| !self.is_copying())
+    }
+
+    pub(super) fn start_feed(
+        &mut self,
+        env: &Env,
+        local: &mut Local,
+        session: u64,
+    ) -> Option<Feed> {
+        let (head, membership) = (*self.state.head(), self.membership_of_copy()?.clone());
+        // A store that cannot read its book fails its next scrub, and is then rebuilt itself.
+        let parcels = self.state.tables.parcels(env.config.tuning.chunk_bytes).ok()?;
+        let first = Chunk {
+            session,
+            scan: local.rng.random(),
+            number: 0,
+            head,
+            membership,
+            lineage: Sealed::new(self.replicator.lineage_through(head.last_entry())),
+            term_ends: Sealed::new(self.state.term_ends().clone()),
+            parcel: Some(Default::default()),
+        };
+        Some(Feed::new(first, parcels, env.now.moment))
     }
 
     pub(super) fn serve_snapshots(&mut self, env: &Env, out: &mut Out) -> Result<(), Damaged> {
@@ -86,7 +105,7 @@ impl Replica {
         let (mut sources, leader) = (self.replicator.peers(), self.replicator.leader());
         sources.retain(|source| Some(*source) != leader);
         sources.extend(leader.filter(|_| !self.replicator.is_leader()));
-        let Some(Snapshot { head, membership, lineage, term_ends, store }) =
+        let Some((Snapshot { head, membership, lineage, term_ends }, store)) =
             import.poll(env, local, out, &sources)
         else {
             return;

@@ -37,8 +37,8 @@ pub const NEXT_SOURCE_AFTER: Duration = ms(20);
 pub const SESSION_TIMEOUT: Duration = ms(10_000);
 /// How often a receiver that waits for its disk tells the source that it is still there.
 pub const KEEP_ALIVE: Duration = ms(2000);
-/// While its shard is at work, a source pauses this long for each byte: 25 MB a second at most.
-pub const BUSY_PACE: Duration = Duration::from_nanos(40);
+/// While its shard is at work, a source pauses this long for each byte of a parcel: 100 MB a second at most.
+pub const BUSY_PACE: Duration = Duration::from_nanos(10);
 
 /// The scrub reads a piece of a chunk this often, so that no turn of its thread gets much longer.
 pub const SCRUB_PACE: Duration = ms(2);

@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use twinrun_proto::disk::{Damaged, Row, RowFn, Scan, Table, Task};
+use twinrun_proto::parcels::Parcels;
 use twinrun_proto::slots::SlotRange;
 use twinrun_proto::{NodeId, Sealed, Timestamp};
 
@@ -101,6 +102,12 @@ impl Tables {
     pub fn unchecked_scan_of(&mut self, tables: &[Table]) -> Box<dyn Scan> {
         let rows = self.store.scan_picked(tables, Arc::new(|_, _, _| true));
         self.without_shed_rows(rows)
+    }
+
+    /// The same rows again, for a replica that is to have them.
+    pub fn parcels(&mut self, parcel_bytes: usize) -> Result<Box<dyn Parcels>, Damaged> {
+        let is_left_out = self.is_left_out()?;
+        Ok(self.store.parcels(is_left_out, parcel_bytes))
     }
 
     pub(crate) fn without_shed_rows(&mut self, rows: Box<dyn Scan>) -> Box<dyn Scan> {

@@ -12,6 +12,7 @@ use twinrun_proto::disk::{
     Walk,
 };
 use twinrun_proto::listing::name_row;
+use twinrun_proto::parcels::Parcels;
 use twinrun_proto::{ShardId, Timestamp};
 
 use super::background::{Background, add_up};
@@ -22,6 +23,8 @@ use super::fork::Fork;
 use super::home::{Loaded, folder};
 use super::layers::{Layer, Layers, is_resident};
 use super::ordered::Ranges;
+use super::parcels::Packing;
+use super::read_ahead::Pass;
 use super::rewrite::{PurgeNote, Stage};
 use super::saver::Job;
 use super::scan::LayerScan;
@@ -119,6 +122,11 @@ impl ShardStore {
     fn purge_note(&self, erased_at: Timestamp) -> PurgeNote {
         let folder = folder(&self.shared.stores.dir, self.layers.shard);
         PurgeNote::new(&folder, self.layers.hasher, erased_at)
+    }
+
+    fn pass<'a>(&'a self, tables: &'a [Table]) -> Pass<'a> {
+        let (wake, starter) = (self.wake.clone(), &self.shared.stores.scanners);
+        Pass { layers: &self.layers, tables, wake, starter }
     }
 
     fn freeze_all(&mut self) {
@@ -287,19 +295,17 @@ impl Store for ShardStore {
 
     fn scan(&mut self) -> Box<dyn Scan> {
         self.freeze_all();
-        Box::new(LayerScan::start(
-            &self.layers,
-            &Table::AGREED,
-            None,
-            self.wake.clone(),
-            &self.shared.stores.scanners,
-        ))
+        Box::new(LayerScan::start(self.pass(&Table::AGREED), None))
     }
 
     fn scan_picked(&mut self, tables: &[Table], is_picked: RowFn<bool>) -> Box<dyn Scan> {
         tables.iter().for_each(|table| self.freeze(*table));
-        let (wake, starter) = (self.wake.clone(), &self.shared.stores.scanners);
-        Box::new(LayerScan::start(&self.layers, tables, Some(is_picked), wake, starter))
+        Box::new(LayerScan::start(self.pass(tables), Some(is_picked)))
+    }
+
+    fn parcels(&mut self, is_left_out: RowFn<bool>, parcel_bytes: usize) -> Box<dyn Parcels> {
+        self.freeze_all();
+        Box::new(Packing::start(self.pass(&Table::AGREED), is_left_out, parcel_bytes))
     }
 
     fn fork(&mut self) -> StoreFork {

@@ -12,6 +12,7 @@ mod index_cache;
 mod log;
 mod merges;
 mod names;
+mod parcels;
 mod privacy;
 mod scrub;
 mod store;
