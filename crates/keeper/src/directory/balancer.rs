@@ -441,6 +441,19 @@ mod tests {
     }
 
     #[test]
+    fn the_successor_of_a_drained_keeper_takes_in_several_shards_at_a_time() {
+        let mut rig = Rig::new(3, 4, 12);
+        let (drained, successor) = (keeper(0).id(), keeper(3).id());
+        rig.dead = vec![successor];
+        rig.run(20, 0);
+        rig.dead.clear();
+        rig.view.draining.insert(drained);
+        let most_in_a_round = (0..20).map(|_| rig.run(1, 0)).max();
+        assert_eq!(most_in_a_round, Some(4));
+        assert!(rig.view.placement.values().all(|it| !it.is_held_by(drained)));
+    }
+
+    #[test]
     fn a_dead_keeper_is_drained_although_another_is_dead_too() {
         let mut rig = Rig::new(6, 6, 12);
         rig.dead = vec![keeper(0).id(), keeper(1).id()];

@@ -131,3 +131,36 @@ fn an_order_about_a_send_reaches_its_shard_while_the_directory_is_down() {
         (crate::cli::command(&rig, &bounce) == answer).then_some(())
     });
 }
+
+#[test]
+fn a_call_that_would_add_to_a_full_quota_gets_429_until_an_operator_raises_it() {
+    let rig = Rig::start(|_| {});
+    rig.fund("alice", 1_000_000);
+    assert_eq!(rig.get("/v1/sends/quota").ok(), json!({"bytes": 256 << 20}));
+    rig.order("/v1/sends/quota", json!({"bytes": 1})).problem(400, "bad_request", "64 KiB");
+    assert_eq!(rig.order("/v1/sends/quota", json!({"bytes": 65_536})).ok()["bytes"], 65_536);
+    rig.order("/v1/handlers/account/credit/pause", json!({})).ok();
+
+    let transfer = |wait: &str| {
+        let call = rig.invocation("account/alice/transfer", &rand::random::<u64>().to_string());
+        call.header("prefer", wait).send(json!({"to": "bob", "amount": 1}).to_string()).status
+    };
+    eventually("the quota is full", || {
+        (0..50).for_each(|_| _ = transfer("wait=0"));
+        (transfer("wait=1") == 429).then_some(())
+    });
+    eventually("the handler is named", || {
+        rig.get("/v1/cluster").ok()["warnings"]
+            .to_string()
+            .contains("stored for account/credit")
+            .then_some(())
+    });
+    rig.fund("carol", 1);
+
+    assert_eq!(json(&rig, 0, "sends quota --mb 64"), json!({"bytes": 64 << 20}));
+    eventually("calls are taken again", || (transfer("wait=1") == 202).then_some(()));
+    run(&rig, 0, "handler resume account/credit");
+    eventually("every credit arrives", || {
+        (rig.balance_or_zero("alice") + rig.balance_or_zero("bob") == 1_000_000).then_some(())
+    });
+}

@@ -168,6 +168,7 @@ fn a_restore_keeps_the_paused_handlers_and_the_retention_and_refuses_keys_that_m
     old.submit("account/alice transfer", "rent", json!({"to": "bob", "amount": 30}));
     eventually("the debit commits", || old.balance("alice") == 70);
     old.run("retention --keep-keys 30d");
+    old.run("sends quota --mb 77");
     let [saved, lost] = [(); 2].map(|()| twinrun_client::new_key());
     let deposit = |key| format!(r#"invoke account/carol deposit {{"amount":5}} --key {key}"#);
     old.run(&deposit(&saved));
@@ -177,6 +178,7 @@ fn a_restore_keeps_the_paused_handlers_and_the_retention_and_refuses_keys_that_m
 
     let new = Site::restore(&at("backup"), &at("new"), |_| {});
     assert!(new.run("retention").contains("30d"));
+    assert!(new.run("sends quota").contains("77 MiB"));
     new.run(&deposit(&saved));
     let repeat =
         new.try_run(&[&"invoke", &"account/carol", &"deposit", &r#"{"amount":5}"#, &"-k", &lost]);
