@@ -160,15 +160,16 @@ impl Quota {
     pub fn excess_of(&self, env: &Env, turn: Turn) -> Option<Excess> {
         let mut growth = Growth::default();
         growth.add_outcome(env, &turn, turn.outcome);
-        if let Some((addressee, body)) = turn.ends {
-            growth.total = growth.total.saturating_sub(stored_bytes(body));
-            let own = growth.heaps.entry(Heap { shard: turn.shard, addressee }).or_default();
-            *own = own.saturating_sub(stored_bytes(body));
+        if let Some((own, body)) = &turn.ends {
+            growth.total = growth.total.saturating_sub(stored_bytes(*body));
+            // A send that only moves on to another shard must, or two full ones would wait for each other.
+            if growth.for_own_handler <= stored_bytes(*body) {
+                growth.heaps.retain(|heap, _| heap.addressee != *own);
+            }
         }
-        let adds_to_full = |(heap, bytes): &(Heap, u64)| {
-            growth.total > 0 && *bytes > 0 && self.room(heap, turn.urgency) == 0
-        };
-        growth.heaps.into_iter().find(adds_to_full).map(|(heap, bytes)| Excess { heap, bytes })
+        let adds_to_full = |(heap, _): &(Heap, u64)| self.room(heap, turn.urgency) == 0;
+        let full = growth.heaps.into_iter().find(adds_to_full).filter(|_| growth.total > 0);
+        full.map(|(heap, bytes)| Excess { heap, bytes })
     }
 }
 
@@ -176,6 +177,7 @@ impl Quota {
 #[derive(Default)]
 struct Growth {
     total: u64,
+    for_own_handler: u64,
     heaps: BTreeMap<Heap, u64>,
 }
 
@@ -197,6 +199,9 @@ impl Growth {
             }
             let shard = env.view.shard_of(&send.to);
             let addressee = Addressee::handler(&send.to, &send.handler);
+            if turn.ends.as_ref().is_some_and(|(own, _)| *own == addressee) {
+                self.for_own_handler += stored_bytes(send.body.len());
+            }
             let as_timer = send.delay.filter(|_| shard != turn.shard).map(|_| addressee.clone());
             let heaps = [here(Addressee::Shard(shard)), Heap { shard, addressee }];
             self.add(stored_bytes(send.body.len()), heaps.into_iter().chain(as_timer.map(here)));
