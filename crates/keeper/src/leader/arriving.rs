@@ -77,6 +77,8 @@ pub struct Sender {
     /// It may run while its entity has orphans, and has no order to keep.
     pub is_repair: bool,
     pub is_posting: bool,
+    /// The runtime has made it, as a bounce or an outcome.
+    pub is_owed: bool,
 }
 
 impl Sender {
@@ -93,6 +95,7 @@ impl Sender {
             class,
             is_repair: purpose.is_repair(),
             is_posting: matches!(purpose, Purpose::Posting),
+            is_owed: !purpose.is_from_handler(),
         }
     }
 

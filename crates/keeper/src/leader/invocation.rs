@@ -77,6 +77,8 @@ pub struct Rare {
     /// It is a timer that was cancelled after it had fired, or that is held for an operator. Replicas
     /// will leave out what its crew does.
     pub is_cancelled: bool,
+    /// It is a send that is away until the quota has room for what it stores.
+    pub awaits_quota: bool,
     /// It is a call that its entity's runs have passed over, for want of room for its payload.
     pub lacks_room: bool,
     /// Its turn for that room has come. It keeps the turn, as its entity may be busy, or its run may stop
@@ -153,6 +155,11 @@ impl Invocation {
     #[inline]
     pub fn large_state_bytes(&self) -> usize {
         self.rare.as_ref().map_or(0, |rare| rare.large_state_bytes)
+    }
+
+    #[inline]
+    pub fn awaits_quota(&self) -> bool {
+        self.rare.as_ref().is_some_and(|it| it.awaits_quota)
     }
 
     #[inline]

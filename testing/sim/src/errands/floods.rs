@@ -51,6 +51,9 @@ pub(super) fn register(app: App) -> App {
         .public("send_twice", send_twice)
         .public("pay_twice", pay_twice)
         .outcome("pay_again", pay_again)
+        .public("pay_and_breed", pay_and_breed)
+        .public("breed", breed)
+        .outcome("note_paid", note_paid)
         .public("settle_all", settle_all)
         .internal("settle", settle)
         .outcome("report_back", report_back)
@@ -125,6 +128,23 @@ async fn echo(cx: Context<Sack>, number: u32) -> Result<()> {
 async fn hoard(cx: Context<Sack>, (): ()) -> Result<()> {
     cx.send(cx.key(), hoard, ());
     cx.send(cx.key(), hoard, ()).after(Duration::from_secs(3600));
+    Ok(())
+}
+
+/// It pays while its own sends double on its entity.
+async fn pay_and_breed(cx: Context<Sack>, (): ()) -> Result<()> {
+    let [payout, _] = two_payouts();
+    cx.effect(payout, note_paid);
+    cx.send(cx.key(), breed, ());
+    Ok(())
+}
+
+async fn breed(cx: Context<Sack>, (): ()) -> Result<()> {
+    (0..2).for_each(|_| _ = cx.send(cx.key(), breed, ()));
+    Ok(())
+}
+
+async fn note_paid(_: Context<Sack>, _: Outcome<BankPayout>) -> Result<()> {
     Ok(())
 }
 

@@ -191,3 +191,16 @@ fn a_call_is_refused_only_while_it_would_add_to_a_full_handler() {
     assert!(keys.iter().all(|key| matches!(cluster.answer(key), Some(Answer::Committed { .. }))));
     cluster.audit().unwrap();
 }
+
+#[test]
+fn an_outcome_passes_its_entitys_sends_that_wait_for_the_quota() {
+    let mut cluster = with_quota(1);
+    cluster.set_bank_paused(true);
+    cluster.run_for(SECOND);
+    cluster.start_on_sack(0, "pay_and_breed", &());
+    expect_a_stop(&mut cluster, &["sack/breed"]);
+    let before = commits(&mut cluster);
+    cluster.set_bank_paused(false);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(commits(&mut cluster), before + 1);
+}

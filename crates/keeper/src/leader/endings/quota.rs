@@ -82,6 +82,7 @@ impl<G: Guessed> Endings<'_, G> {
         let line = self.waits.for_quota.lines.entry((heap, urgency));
         let line = line.or_insert_with(|| Line { sends: VecDeque::new(), moved_at: now });
         line.sends.push_back((send, bytes));
+        self.queues.open[slot].rare().awaits_quota = true;
         self.queues.release_loans(slot);
         self.queues.note_uncommitted(slot);
         self.queues.keep_place(slot);
@@ -97,11 +98,7 @@ impl<G: Guessed> Endings<'_, G> {
         let request = &invocation.request;
         let urgency = match invocation.sender {
             None => Urgency::Awaited,
-            Some(_)
-                if request.decode().subject.purpose().is_some_and(|it| !it.is_from_handler()) =>
-            {
-                Urgency::Owed
-            }
+            Some(sender) if sender.is_owed => Urgency::Owed,
             Some(sender) if sender.class == Class::DirectSend => Urgency::Awaited,
             Some(_) => Urgency::Background,
         };

@@ -206,6 +206,7 @@ impl Queues {
     pub fn requeue(&mut self, now: Moment, slot: Slot) {
         // Its wait says nothing of how loaded the shard is.
         self.open[slot].queued = now;
+        self.open[slot].rare.iter_mut().for_each(|it| it.awaits_quota = false);
         self.go_on(slot);
     }
 

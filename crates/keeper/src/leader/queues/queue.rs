@@ -264,7 +264,7 @@ impl Queue {
         if self.sends.is_empty() {
             return Ok(());
         }
-        let (mut passed, mut blocked) = (Vec::new(), Set::default());
+        let (mut passed, mut blocked) = (Vec::new(), Blocked::default());
         // The senders of sends that lack room. No later send of theirs is opened or set aside as
         // paused, since either could put it ahead.
         let mut without_room = Set::default();
@@ -278,9 +278,7 @@ impl Queue {
             && let Some((sender, send)) = self.sends.pop_front()
         {
             let is_searching = passed.len() >= LOOKAHEAD;
-            if without_room.contains(&sender.entity)
-                || is_searching && blocked.contains(&sender.entity)
-            {
+            if without_room.contains(&sender.entity) || is_searching && blocked.holds_up(sender) {
                 passed.push((sender, send));
                 continue;
             }
@@ -292,7 +290,7 @@ impl Queue {
             // An open send is older than any that is set aside, so it waits in its place.
             if matches!(send, WaitingSend::Open(_)) && open.is_paused(&send)? {
                 self.paused.get_or_insert_default().senders.insert(sender.entity);
-                blocked.insert(sender.entity);
+                blocked.add(sender);
                 passed.push((sender, send));
                 continue;
             }
@@ -322,9 +320,13 @@ impl Queue {
             }
             openings -= usize::from(is_searching && !matches!(send, WaitingSend::Open(_)));
             let Some(slot) = open.open(send)? else { continue };
-            let is_blocked = blocked.contains(&sender.entity);
-            if is_blocked || open.get(slot).stage == Stage::Away {
-                blocked.insert(sender.entity);
+            let is_away = open.get(slot).stage == Stage::Away;
+            if is_away && open.get(slot).awaits_quota() && !sender.is_owed {
+                blocked.but_for_owed.insert(sender.entity);
+            } else if is_away {
+                blocked.add(sender);
+            }
+            if blocked.holds_up(sender) {
                 passed.push((sender, WaitingSend::Open(slot)));
             } else if open.get(slot).request.is_timer() && !self.running.is_empty() {
                 // A run that is not logged yet may cancel it, so it waits until there is none.
@@ -345,6 +347,26 @@ impl Queue {
         }
         passed.into_iter().rev().for_each(|send| self.sends.push_front(send));
         Ok(())
+    }
+}
+
+/// The senders of sends that are absent from their places.
+#[derive(Default)]
+struct Blocked {
+    wholly: Set<u32>,
+    /// A wait for the quota may last until an operator acts, and bounces and outcomes have no order to keep.
+    but_for_owed: Set<u32>,
+}
+
+impl Blocked {
+    fn add(&mut self, sender: Sender) {
+        self.wholly.insert(sender.entity);
+    }
+
+    #[inline]
+    fn holds_up(&self, sender: Sender) -> bool {
+        self.wholly.contains(&sender.entity)
+            || !sender.is_owed && self.but_for_owed.contains(&sender.entity)
     }
 }
 
@@ -402,7 +424,13 @@ mod tests {
             let request = Request::new(queue.entity.clone(), origin, name.into(), "".into());
             let mut step = Invocation::new(EncodedRequest::new(&request), None, Moment(0));
             let (entity, is_repair) = (name.as_bytes()[0].into(), name.starts_with('r'));
-            let sender = Sender { entity, class: Class::DirectSend, is_repair, is_posting: false };
+            let sender = Sender {
+                entity,
+                class: Class::DirectSend,
+                is_repair,
+                is_posting: false,
+                is_owed: is_repair,
+            };
             step.sender = Some(sender);
             let slot = self.open.insert(step);
             match name.starts_with('c') {
