@@ -31,10 +31,12 @@ at the least. Timers that are due then stay on the disk for as long as a handler
 | With a quota of 16 sends, 2 of the first 300 seeds did not finish. In both, `forward` had filled the quota with a tree that branches within that handler. | That is the stated limit, so the simulated operator now raises the quota at the end of a run. Reading those seeds led to the next two rows. |
 | A send that moved on to its own handler in another shard, and also paid, counted as adding to that handler. Two full shards would wait for each other. | A handler's heaps hold up its own turn only if that makes more for it than it ends. |
 | An outcome waited behind its entity's held sends to itself. | Bounces and outcomes pass those, as they have no order to keep. |
+| Once outcomes could pass, a handler that issued two effects whose outcomes sent to it again grew for ever. Its own turns added only to the service, which drained, and the outcomes' turns stored no more than they ended. The blocked outcomes had stopped it by chance. | A turn that only passes its work on waits too, at twice the quota. |
 
 ## What is left
 
 - A tree of sends that branches within one handler stops at half the quota even if it would end. Raising the quota lets it go on.
+- So can a batch of over twice the quota whose work comes back to its own handler.
 - A handler that sets distant timers without end fills the disk and not the memory, so nothing stops it but the alert on disks.
 - A heap can pass its mark by the turns of one round trip, and by 50 ms of them in other shards.
 - The cost to the main job was not measured. A leader decodes the head of each batch twice more, and no replica counts offspring.

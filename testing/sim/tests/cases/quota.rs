@@ -32,7 +32,7 @@ fn commits(cluster: &mut Cluster) -> u64 {
 
 /// It must stop for good, be named, and leave the shard's other work alone.
 fn expect_a_stop(cluster: &mut Cluster, culprits: &[&str]) {
-    assert!(comes_to_rest(cluster, 20), "{culprits:?}: the backlog still grows");
+    assert!(comes_to_rest(cluster, 60), "{culprits:?}: the backlog still grows");
     let before = cluster.executions();
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.executions(), before, "{culprits:?}: the backlog grows again");

@@ -4,8 +4,9 @@
 //!
 //! > A turn that stores more than it ends does not commit while one of those that it adds to is full.
 //!
-//! Any other turn runs, so a backlog that can drain does. Batches are never refused, as two full
-//! shards would then wait for each other. A shard tells the others how full it is instead.
+//! One that only passes its work on may fill twice the quota, and one that stores nothing always runs.
+//! So a backlog that can drain does. Batches are never refused, as two full shards would then wait for
+//! each other. A shard tells the others how full it is instead.
 
 use std::collections::BTreeMap;
 
@@ -30,7 +31,7 @@ pub enum Urgency {
     Background,
     /// All. It is a call, or a send that a caller waits for.
     Awaited,
-    /// Twice as much. It is a bounce, an outcome or a repair, which only sends that multiply can take so far.
+    /// Twice as much. It is a bounce, an outcome or a repair, or it stores no more than it ends.
     Owed,
 }
 
@@ -60,6 +61,7 @@ pub struct Turn<'a> {
 /// Why a turn may not commit.
 pub struct Excess {
     pub heap: Heap,
+    pub urgency: Urgency,
     pub bytes: u64,
 }
 
@@ -167,9 +169,10 @@ impl Quota {
                 growth.heaps.retain(|heap, _| heap.addressee != *own);
             }
         }
-        let adds_to_full = |(heap, _): &(Heap, u64)| self.room(heap, turn.urgency) == 0;
-        let full = growth.heaps.into_iter().find(adds_to_full).filter(|_| growth.total > 0);
-        full.map(|(heap, bytes)| Excess { heap, bytes })
+        // Without any mark, a cycle would pass its growth through a heap that drains, and gather it in the next.
+        let urgency = if growth.total > 0 { turn.urgency } else { Urgency::Owed };
+        let full = growth.heaps.into_iter().find(|(heap, _)| self.room(heap, urgency) == 0);
+        full.map(|(heap, bytes)| Excess { heap, urgency, bytes })
     }
 }
 

@@ -73,7 +73,7 @@ impl<G: Guessed> Endings<'_, G> {
     /// A call is refused, and a send waits.
     #[cold]
     pub(super) fn stop_at_quota(&mut self, ticket: Ticket, slot: Slot, step: &Agreed) {
-        let (urgency, Excess { heap, bytes }) = self.excess_of(slot, step).expect("it is over");
+        let Excess { heap, urgency, bytes } = self.excess_of(slot, step).expect("it is over");
         let (invocation, now) = (&self.queues.open[slot], self.env.now.moment);
         if invocation.sender.is_none() {
             return self.shed(slot);
@@ -89,7 +89,7 @@ impl<G: Guessed> Endings<'_, G> {
     }
 
     #[cold]
-    fn excess_of(&self, slot: Slot, step: &Agreed) -> Option<(Urgency, Excess)> {
+    fn excess_of(&self, slot: Slot, step: &Agreed) -> Option<Excess> {
         let invocation = &self.queues.open[slot];
         // It has had inline effects, and holds its entity until its commit records them.
         if invocation.is_suspended() {
@@ -106,6 +106,6 @@ impl<G: Guessed> Endings<'_, G> {
             || (Addressee::handler(request.entity(), request.handler()), request.body_bytes());
         let ends = invocation.sender.map(|_| own());
         let turn = Turn { shard: self.proposal.shard, urgency, ends, outcome: &step.outcome };
-        Some((urgency, self.budget.quota.excess_of(self.env, turn)?))
+        self.budget.quota.excess_of(self.env, turn)
     }
 }
