@@ -592,8 +592,12 @@ mod tests {
         view.retention.archive = true;
         for is_base_late in [false, true] {
             let to = twinrun_proto::Timestamp(u64::MAX);
-            let restorable =
-                Some(twinrun_proto::archive::Restorable { to, known_for: Duration::ZERO });
+            let restorable = Some(twinrun_proto::archive::Restorable {
+                to,
+                known_for: Duration::ZERO,
+                size: Default::default(),
+                keeps_versions: false,
+            });
             let shards =
                 vec![ShardStatus { restorable, is_base_late, ..replica(ShardId(0), None) }];
             let lanes = [LaneStatus { shards, ..LaneStatus::default() }];
