@@ -62,6 +62,11 @@ impl Specimen {
 }
 
 pub fn add_to(app: App) -> App {
+    add_own_types_to(app).public("pad", timed::pad)
+}
+
+/// Leaves out the one that belongs to the Rust ledger's accounts.
+pub fn add_own_types_to(app: App) -> App {
     let app = standing::add_to(app);
     let app = closing::add_to(app);
     let app = routed::add_to(app);
@@ -83,7 +88,6 @@ pub fn add_to(app: App) -> App {
         .public("system_clock", drifting::system_clock)
         .public("host_name", drifting::host_name)
         .public("set_order", drifting::set_order)
-        .public("pad", timed::pad)
         .public("calls", timed::calls)
         .public("panic", harmful::panic)
         .public("hang", harmful::hang)

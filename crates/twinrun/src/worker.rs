@@ -41,19 +41,7 @@ pub fn cost_flag(handler_us: Option<u32>) -> Vec<String> {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cost = Duration::from_micros(args.handler_us.unwrap_or(0).into());
-    serve(twinrun_ledger::app_with_cost(cost, args.handler_one_in), args)
-}
-
-/// For a copy of this program that `twinrun pack` has made. It has the command line of any user's worker,
-/// except under `twinrun chaos`.
-pub fn run_packed(app: App) -> anyhow::Result<ExitCode> {
-    match std::env::args_os().any(|it| it == "--specimens") {
-        true => serve(app, Args::parse()).map(|()| ExitCode::SUCCESS),
-        false => Ok(Worker::new(app).main()),
-    }
-}
-
-fn serve(ledger: App, args: Args) -> anyhow::Result<()> {
+    let ledger = twinrun_ledger::app_with_cost(cost, args.handler_one_in);
     let app = match (args.specimens, args.next_schema) {
         _ if args.cards => twinrun_cards::app(),
         (false, _) => ledger,
@@ -61,4 +49,14 @@ fn serve(ledger: App, args: Args) -> anyhow::Result<()> {
         (true, true) => evolving::add_to::<2>(twinrun_specimens::add_to(ledger)),
     };
     Worker::new(app).run(args.worker)
+}
+
+/// For a copy of this program that `twinrun pack` has made. It has the command line of any user's worker,
+/// except under `twinrun chaos`.
+pub fn run_packed(app: App) -> anyhow::Result<ExitCode> {
+    if !std::env::args_os().any(|it| it == "--specimens") {
+        return Ok(Worker::new(app).main());
+    }
+    let worker = Worker::new(twinrun_specimens::add_own_types_to(app));
+    worker.run(Args::parse().worker).map(|()| ExitCode::SUCCESS)
 }

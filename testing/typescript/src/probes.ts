@@ -87,6 +87,9 @@ export const faulty = {
   promiseLoop: on('promise_loop', async () => {
     for (;;) await Promise.resolve();
   }),
+  caughtLoop: on('caught_loop', () => {
+    for (;;) void new Promise(spin);
+  }),
   costlyLoop: on('costly_loop', () => {
     for (;;) counter += new Uint8Array(1 << 20).length;
   }),

@@ -42,6 +42,7 @@ const reasons: Record<keyof typeof faulty, string> = {
   thrown: String.raw`^TypeError: .*\n +at feeOf \(src/probes\.ts:\d+:\d+\)`,
   loop: `limit of 10000000 steps\n +at spin${IN_FILE}`,
   promiseLoop: `limit of 10000000 steps`,
+  caughtLoop: `limit of 10000000 steps${IN_FILE}`,
   costlyLoop: `1024 MiB allocated${IN_FILE}`,
   regex: `limit of 10000000 steps${IN_FILE}`,
   memory: `limit of 64 MiB held`,

@@ -28,6 +28,7 @@ const REWINDS_TO_FORGET: u32 = 1 << 14;
 const HEADER: usize = 16;
 /// A waiting session keeps the lines of this size that it has changed.
 const LINE: usize = 256;
+const USUAL_LINES: usize = 128;
 const CLASSES: usize = 112;
 
 /// The allocator's own state lies at the heap's start, so that it is rewound with the rest.
@@ -44,13 +45,8 @@ struct Head {
 
 pub struct Heap {
     base: *mut u8,
-    snapshot: OnceCell<Snapshot>,
+    snapshot: OnceCell<WrittenPages>,
     rewinds: Cell<u32>,
-}
-
-struct Snapshot {
-    bytes: Box<[u8]>,
-    written: WrittenPages,
 }
 
 /// What a waiting session has changed, while another has the heap.
@@ -99,33 +95,31 @@ impl Heap {
 
     pub fn take_snapshot(&self) {
         let top = self.head(|it| it.top).next_multiple_of(WrittenPages::page_bytes());
-        // SAFETY: the mapping is whole pages, and no C code runs.
-        let bytes = unsafe {
+        // SAFETY: no C code runs. The pages are this heap's, which calls `watch` before they are written.
+        let written = unsafe {
             self.base.cast::<Head>().write(Head::starting_at(top, top));
-            slice::from_raw_parts(self.base, top).into()
+            WrittenPages::protect(self.base, top)
         };
-        // SAFETY: these pages are this heap's, which calls `watch` before they are written.
-        let written = unsafe { WrittenPages::protect(self.base, top) };
-        assert!(self.snapshot.set(Snapshot { bytes, written }).is_ok(), "it has one snapshot");
+        assert!(self.snapshot.set(written).is_ok(), "it has one snapshot");
     }
 
     /// Call this before each use, as the thread may have used another heap since the last.
     #[inline]
     pub fn watch(&self) {
-        self.snapshot.get().inspect(|it| it.written.watch());
+        self.snapshot.get().inspect(|it| it.watch());
     }
 
     /// Before the snapshot there is only one session, so this does nothing.
     pub fn rewind(&self) {
-        let Some(Snapshot { bytes, written }) = self.snapshot.get() else { return };
-        let (top, kept) = (self.head(|it| it.top), bytes.len() + KEPT_BYTES);
+        let Some(written) = self.snapshot.get() else { return };
+        let (top, kept) = self.head(|it| (it.top, it.floor + KEPT_BYTES));
         // SAFETY: both ranges are in the mapping, and a page that was written is writable.
         unsafe {
             if top > kept {
                 libc::madvise(self.base.add(kept).cast(), top - kept, libc::MADV_DONTNEED);
             }
-            for page in written.pages() {
-                self.base.add(page.start).copy_from(bytes[page.clone()].as_ptr(), page.len());
+            for (at, original) in written.pages() {
+                self.base.add(at).copy_from_nonoverlapping(original.as_ptr(), original.len());
             }
         }
         self.rewinds.set((self.rewinds.get() + 1) % REWINDS_TO_FORGET);
@@ -135,15 +129,19 @@ impl Heap {
     }
 
     pub fn save(&self) -> Image {
-        let Snapshot { bytes: snapshot, written } = self.snapshot.get().expect("it has started");
+        let (top, floor) = self.head(|it| (it.top, it.floor));
         // SAFETY: the range is in the mapping, and no C code runs while it is borrowed.
-        let all = unsafe { slice::from_raw_parts(self.base, self.head(|it| it.top)) };
-        let is_changed = |at: &usize| all[*at..][..LINE] != snapshot[*at..][..LINE];
-        let changed = written.pages().flat_map(|page| page.step_by(LINE)).filter(is_changed);
-        let lines = Vec::from_iter(changed.map(|at| at as u32));
-        let mut bytes = Vec::with_capacity(lines.len() * LINE + all.len() - snapshot.len());
+        let all = unsafe { slice::from_raw_parts(self.base, top) };
+        let mut lines = Vec::with_capacity(USUAL_LINES);
+        for (start, original) in self.snapshot.get().expect("it has started").pages() {
+            let pairs =
+                all[start..].as_chunks::<LINE>().0.iter().zip(original.as_chunks::<LINE>().0);
+            let changed = (start..).step_by(LINE).zip(pairs).filter(|(_, (now, then))| now != then);
+            lines.extend(changed.map(|(at, _)| at as u32));
+        }
+        let mut bytes = Vec::with_capacity(lines.len() * LINE + top - floor);
         lines.iter().for_each(|at| bytes.extend_from_slice(&all[*at as usize..][..LINE]));
-        bytes.extend_from_slice(&all[snapshot.len()..]);
+        bytes.extend_from_slice(&all[floor..]);
         Image { lines, bytes }
     }
 

@@ -212,6 +212,9 @@ impl Session {
         if self.seat.stopped.get().is_none() {
             let stack = error.map(Value::stack).unwrap_or_default();
             self.seat.stopped.get_or_init(|| format!("{why}\n{stack}"));
+            // `new Promise` catches even the error that stops a script, so no function may be entered again.
+            // SAFETY: the session has the heap.
+            unsafe { JS_SetMaxStackSize(JS_GetRuntime(self.context()), 1) };
         }
     }
 

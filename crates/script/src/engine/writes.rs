@@ -1,11 +1,13 @@
-//! Finds the pages of a snapshot that have been written, by protecting them and catching the faults.
+//! A snapshot of some pages, which holds a copy of only those that have been written since.
+//!
+//! All are protected at first. The first write to one faults, and the page is then copied and opened.
 
-use std::cell::Cell;
+use std::cell::{Cell, UnsafeCell};
 use std::ffi::{c_int, c_void};
-use std::ops::Range;
-use std::sync::atomic::AtomicPtr;
-use std::sync::atomic::Ordering::{Acquire, Release};
-use std::{mem, ptr};
+use std::mem::MaybeUninit;
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+use std::sync::atomic::{AtomicPtr, compiler_fence};
+use std::{mem, ptr, slice};
 
 use libc::{SA_SIGINFO, SIG_DFL, SIG_IGN, SIGSEGV, sigaction, siginfo_t};
 use parking_lot::Mutex;
@@ -15,6 +17,8 @@ pub struct WrittenPages {
     page_bytes: usize,
     /// Has room for every page, so that the signal's handler need not allocate.
     numbers: Box<[Cell<u32>]>,
+    /// What those pages held, in the same order. The part that is never used takes no memory.
+    originals: Box<[MaybeUninit<UnsafeCell<u8>>]>,
     count: Cell<usize>,
 }
 
@@ -39,7 +43,8 @@ impl WrittenPages {
         take_over_signal();
         let page_bytes = Self::page_bytes();
         let numbers = vec![Cell::new(0); bytes / page_bytes].into();
-        let pages = Self { base, page_bytes, numbers, count: Cell::new(0) };
+        let originals = Box::new_uninit_slice(bytes + page_bytes);
+        let pages = Self { base, page_bytes, numbers, originals, count: Cell::new(0) };
         pages.forget();
         pages
     }
@@ -49,12 +54,18 @@ impl WrittenPages {
         WATCHED.set(self);
     }
 
-    /// The offsets of each.
-    pub fn pages(&self) -> impl Iterator<Item = Range<usize>> {
-        let starts = self.numbers[..self.count.get()].iter();
-        starts.map(|it| it.get() as usize * self.page_bytes).map(|at| at..at + self.page_bytes)
+    /// The offset of each, and what it held.
+    pub fn pages(&self) -> impl Iterator<Item = (usize, &[u8])> {
+        // A write of Rust's own may have faulted just before this.
+        compiler_fence(SeqCst);
+        self.numbers[..self.count.get()].iter().enumerate().map(|(slot, number)| {
+            // SAFETY: `open` has filled this slot, and fills only later ones until `forget`.
+            let original = unsafe { slice::from_raw_parts(self.original(slot), self.page_bytes) };
+            (number.get() as usize * self.page_bytes, original)
+        })
     }
 
+    /// Every page must be as it was, and no result of [`Self::pages`] may be in use.
     pub fn forget(&self) {
         self.count.set(0);
         let bytes = self.numbers.len() * self.page_bytes;
@@ -66,14 +77,24 @@ impl WrittenPages {
     /// Returns whether the address is in one of its pages, which is then writable.
     fn open(&self, address: usize) -> bool {
         let number = address.wrapping_sub(self.base.addr()) / self.page_bytes;
-        let slot = self.numbers.get(self.count.get()).filter(|_| number < self.numbers.len());
-        slot.is_some_and(|slot| {
-            slot.set(number as u32);
-            self.count.set(self.count.get() + 1);
-            let (page, access) = (number * self.page_bytes, libc::PROT_READ | libc::PROT_WRITE);
-            // SAFETY: the page is in the range that `protect` was given.
-            unsafe { libc::mprotect(self.base.add(page).cast(), self.page_bytes, access) == 0 }
-        })
+        let slot = self.count.get();
+        if number.max(slot) >= self.numbers.len() {
+            return false;
+        }
+        self.numbers[slot].set(number as u32);
+        self.count.set(slot + 1);
+        // SAFETY: the page is in the range that `protect` was given, and the slot is in `originals`.
+        unsafe {
+            let page = self.base.add(number * self.page_bytes);
+            self.original(slot).copy_from_nonoverlapping(page, self.page_bytes);
+            libc::mprotect(page.cast(), self.page_bytes, libc::PROT_READ | libc::PROT_WRITE) == 0
+        }
+    }
+
+    /// Aligned like its page, as that is faster to copy.
+    fn original(&self, slot: usize) -> *mut u8 {
+        let first = UnsafeCell::raw_get(self.originals.as_ptr().cast::<UnsafeCell<u8>>());
+        first.wrapping_add(first.align_offset(self.page_bytes) + slot * self.page_bytes)
     }
 }
 

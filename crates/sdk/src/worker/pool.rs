@@ -46,6 +46,9 @@ pub struct Pool {
     threads: Vec<Slot>,
     /// The threads that sleep. The last to fall asleep is woken first, as its caches are warm.
     asleep: Vec<ExecutorId>,
+    /// Whether the newest thread is still preparing, which takes a script's engine tens of milliseconds.
+    /// No work waits for it meanwhile, and no other is started.
+    is_starting: bool,
     /// The mean processor time of recent handlers.
     cost: Duration,
     wary_until: Moment,
@@ -114,7 +117,8 @@ impl Pool {
 
     pub fn new(first: u16, cores: u16) -> Self {
         let (queue, queued_runs, threads, asleep, cost, wary_until) = Default::default();
-        Self { first, cores: cores.into(), queue, queued_runs, threads, asleep, cost, wary_until }
+        let (cores, is_starting) = (cores.into(), false);
+        Self { first, cores, queue, queued_runs, threads, asleep, is_starting, cost, wary_until }
     }
 
     pub fn queue(&mut self, now: Moment, batch: Batch) {
@@ -139,7 +143,7 @@ impl Pool {
     #[inline]
     pub fn take_work(&mut self) -> Option<(Work, bool)> {
         let wanted = || threads_for(self.queued_runs, self.cost, self.cores);
-        if self.threads.len() - self.asleep.len() > 1 && self.active() > wanted() {
+        if self.awake() > 1 && self.active() > wanted() {
             return None;
         }
         let (_, batch) = self.queue.front_mut()?;
@@ -254,13 +258,19 @@ impl Pool {
         let count = self.threads.len();
         // With costly handlers, one thread more than the cores waits for what arrives.
         let needs_more = count == 0 || self.needs_help() || self.is_costly() && count <= self.cores;
-        (self.asleep.is_empty() && needs_more && count < self.cores + SLOW_THREADS)
+        let has_none_to_spare = self.asleep.is_empty() && !self.is_starting;
+        (has_none_to_spare && needs_more && count < self.cores + SLOW_THREADS)
             .then_some(ExecutorId(self.first + count as u16))
     }
 
-    /// Fills the [vacancy](Self::vacancy) with a thread that is awake.
+    /// Fills the [vacancy](Self::vacancy) with a thread that has yet to [start](Self::note_started).
     pub fn add(&mut self, thread: Thread, pulse: Arc<Pulse>) {
         self.threads.push(Slot { thread, pulse, notices: VecDeque::new(), running: None });
+        self.is_starting = true;
+    }
+
+    pub fn note_started(&mut self) {
+        self.is_starting = false;
     }
 
     fn rouse_at(&mut self, at: usize) -> (ExecutorId, Thread) {
@@ -276,12 +286,16 @@ impl Pool {
 
     /// How many threads are awake and in no run, and so are about to take one.
     fn free(&self) -> usize {
-        self.threads.iter().filter(|slot| slot.running.is_none()).count() - self.asleep.len()
+        self.awake() - self.running().count()
+    }
+
+    fn awake(&self) -> usize {
+        self.threads.len() - self.asleep.len() - usize::from(self.is_starting)
     }
 
     /// How many threads are awake, and not held by a slow run.
     fn active(&self) -> usize {
-        self.threads.len() - self.asleep.len() - self.slow()
+        self.awake() - self.slow()
     }
 
     fn slow(&self) -> usize {
@@ -332,6 +346,7 @@ fn a_run_is_slow_if_it_computes_or_blocks_and_not_if_it_waits_for_a_core() {
     ] {
         let (mut pool, watchdog) = (Pool::new(0, 1), super::watchdog::Watchdog::new(0));
         pool.add(std::thread::current(), watchdog.watch(Duration::MAX));
+        pool.note_started();
         pool.note_running(ExecutorId(0), Moment(0), None);
         let now = Moment(0) + 100 * SLOW;
         for used in readings {
@@ -339,6 +354,21 @@ fn a_run_is_slow_if_it_computes_or_blocks_and_not_if_it_waits_for_a_core() {
             pool.judge(now, &suspect, used);
         }
         assert_eq!((pool.active() == 0, pool.expects_slow_runs(now)), (is_slow, is_slow));
+    }
+}
+
+#[test]
+fn a_thread_that_is_still_starting_is_not_at_work_and_holds_back_the_next() {
+    let (mut pool, watchdog) = (Pool::new(0, 8), super::watchdog::Watchdog::new(0));
+    pool.cost = COSTLY;
+    for started in 0..3 {
+        assert_eq!(pool.vacancy(), Some(ExecutorId(started)));
+        pool.add(std::thread::current(), watchdog.watch(Duration::MAX));
+        assert_eq!(
+            (pool.vacancy(), pool.active(), pool.free()),
+            (None, started.into(), started.into())
+        );
+        pool.note_started();
     }
 }
 

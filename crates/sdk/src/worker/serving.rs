@@ -87,6 +87,7 @@ impl Shared {
         let progress = executor.progress();
         pulse.follow(progress.clone());
         let (front, mut meter) = (&mut self.front.lock(), CostMeter::default());
+        front.pool(id).note_started();
         let mut now = clock.now();
         // `None` until the first run after the thread has used the sockets.
         let mut running_since = None;
