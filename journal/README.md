@@ -170,3 +170,4 @@ Each file is named after its symptom.
 - [A cheaper copy, and why it is not run in stages](design/copies-in-place.md)
 - [One layer of runtime calls for every language](design/runtime-by-name.md)
 - [Callers, parts of the feed, work on every entity, and the cards mix](design/round-payments.md)
+- [Handlers in TypeScript](design/typescript-engine.md)

@@ -8,6 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -108,7 +109,7 @@ impl Server<'_> {
         Ok(match order {
             Order::Invoke { entity, handler, input } => return self.invoke(&entity, &handler, &input),
             Order::Delete(entity) => {
-                let deleted = kit.delete(entity.as_str()).map(|()| Value::Null);
+                let deleted = kit.delete(entity.as_str()).map(|()| "null".into());
                 return self.ending(deleted, Shape::unknown());
             }
             Order::State(entity) => {
@@ -121,7 +122,7 @@ impl Server<'_> {
                 json!(self.kit.store_as(&of, entity.key(), schema, state))
             }
             Order::Events(entity) => {
-                let events = json!(kit.events_of(&entity)).to_string();
+                let events = serde_json::to_string(kit.events_of(&entity))?;
                 return self.marked(Shape::exact(), &events);
             }
             Order::Timers(entity) => json!(kit.timers_of(&entity)),
@@ -163,8 +164,8 @@ impl Server<'_> {
         let handler = handlers
             .find(|it| it.name == name && manifest.entities[it.entity].name == entity.kind());
         let ended = match handler.map(|it| it.kind) {
-            Some(manifest::Kind::Query) => self.kit.query(entity.as_str(), name, input),
-            _ => self.kit.invoke(entity.as_str(), name, input),
+            Some(manifest::Kind::Query) => self.kit.query_for_text(entity.as_str(), name, input),
+            _ => self.kit.invoke_for_text(entity.as_str(), name, input),
         };
         self.ending(
             ended,
@@ -172,9 +173,9 @@ impl Server<'_> {
         )
     }
 
-    fn ending(&self, ended: Result<Value, Rejection>, shape: &Shape) -> anyhow::Result<Value> {
+    fn ending(&self, ended: Result<Bytes, Rejection>, shape: &Shape) -> anyhow::Result<Value> {
         let (code, reason) = match &ended {
-            Ok(result) => return Ok(json!({ "result": self.marked(shape, &result.to_string())? })),
+            Ok(result) => return Ok(json!({ "result": marked(self.script, shape, result)? })),
             Err(Rejection::Declined(reason)) => ("declined", Some(reason)),
             Err(Rejection::Refused(reason)) => ("refused", Some(reason)),
             Err(Rejection::Unavailable(reason)) => ("unavailable", Some(reason)),

@@ -13,6 +13,7 @@ const Amount = z.bigint().positive();
 export const add = card.public('add', { input: Amount, result: z.bigint() }, async (cx, amount) => {
   const state = await cx.state();
   if (amount === 13n) decline('unlucky');
+  cx.emit(amount);
   return (state.held += amount);
 });
 

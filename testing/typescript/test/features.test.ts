@@ -11,7 +11,8 @@ const heldBy = async (kit: TestKit, key: string) => (await kit.state(card, key))
 test('an amount is exact, and only an integer is one', async () => {
   const kit = new TestKit();
   assert.equal(await kit.invoke('a', add, 9007199254740993n), 9007199254740993n);
-  await kit.invoke('a', hold, { amount: 2n ** 100n });
+  assert.equal(await kit.invoke('b', add, 2n ** 100n + 1n), 2n ** 100n + 1n);
+  assert.deepEqual(await kit.events(card, 'b'), [2n ** 100n + 1n]);
   for (const wrong of [1.5, '1', -1]) await assert.rejects(kit.invoke('a', add, wrong as never), { code: 'refused' });
   await assert.rejects(kit.invoke('a', add, 10n ** 100n), { code: 'refused', reason: /over 100 digits/ });
   await assert.rejects(kit.invoke('a', later, ''), { code: 'refused', reason: /the entity key must be/ });

@@ -15,7 +15,8 @@ use twinrun_proto::worker::Step;
 use twinrun_proto::{Entity, Name, ShardId, codec};
 
 use super::crew::Attempted;
-use super::{Due, Parked, Rejection, TestKit, Value};
+use super::{Due, Parked, Rejection, TestKit, parse};
+use crate::runtime::JsonText;
 
 pub(super) const SHARD: ShardId = ShardId(0);
 
@@ -210,8 +211,10 @@ impl TestKit {
             self.events.remove(entity);
         }
         if !events.is_empty() {
-            let events: Vec<Value> = serde_json::from_slice(&events).expect("events are JSON");
-            self.events.entry(entity.clone()).or_default().extend(events);
+            let events: Vec<JsonText> = serde_json::from_slice(&events).expect("events are JSON");
+            let kept = self.events.entry(entity.clone()).or_default();
+            kept.values.extend(events.iter().map(|it| parse(it.as_str().as_bytes())));
+            kept.texts.extend(events);
         }
         let has_caller = matches!(subject.origin, Origin::Client { .. });
         for (place, send) in sends.into_iter().enumerate() {

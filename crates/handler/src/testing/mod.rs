@@ -17,6 +17,7 @@ mod shared;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use confined::ConfinedCrew;
 use direct_sends::DirectSends;
 pub use effects::EffectInDoubt;
@@ -33,8 +34,9 @@ use twinrun_proto::json::encode;
 use twinrun_proto::request::{Origin, Record, Request};
 use twinrun_proto::shared::SharedTable;
 use twinrun_proto::token::SealedToken;
-use twinrun_proto::{Entity, Name, Seal, Timestamp, TokenId};
+use twinrun_proto::{Entity, Name, Timestamp, TokenId};
 
+use crate::runtime::JsonText;
 use crate::state::{State, TypeOfState};
 use crate::{App, Wire};
 
@@ -95,7 +97,7 @@ pub struct TestKit {
     /// As in a state row.
     kept_entries: BTreeMap<Entity, Vec<u8>>,
     shared: SharedTable,
-    events: BTreeMap<Entity, Vec<Value>>,
+    events: BTreeMap<Entity, Events>,
     /// What is still to happen, by its time and then by its order of arrival.
     agenda: BTreeMap<(Timestamp, u64), Due>,
     parked: Vec<Parked>,
@@ -108,11 +110,18 @@ pub struct TestKit {
     divergences: usize,
 }
 
+/// An entity's, oldest first. A `Value` rounds an integer of over 64 bits.
+#[derive(Default)]
+struct Events {
+    texts: Vec<JsonText>,
+    values: Vec<Value>,
+}
+
 enum Due {
     Send(Request),
     Perform(EffectKey),
     LookUp(EffectKey),
-    Answer(EffectKey, bytes::Bytes),
+    Answer(EffectKey, Bytes),
 }
 
 impl TestKit {
@@ -170,8 +179,7 @@ impl TestKit {
         handler: &str,
         input: impl Serialize,
     ) -> Result<Value, Rejection> {
-        let origin = Origin::Client { key: format!("test-{}", self.next_serial()).into() };
-        self.ask(origin, entity, handler, input)
+        self.invoke_for_text(entity, handler, input).map(|text| parse(&text))
     }
 
     /// Runs a [query](App::query) on an entity such as `account/alice`.
@@ -181,8 +189,7 @@ impl TestKit {
         name: &str,
         input: impl Serialize,
     ) -> Result<Value, Rejection> {
-        let origin = Origin::Query { nonce: Seal(self.serial) };
-        self.ask(origin, entity, name, input)
+        self.query_for_text(entity, name, input).map(|text| parse(&text))
     }
 
     /// Runs the [deletion handler](App::deletion) of an entity such as `account/alice`. It succeeds
@@ -204,14 +211,14 @@ impl TestKit {
         entity: &str,
         handler: &str,
         input: impl Serialize,
-    ) -> Result<Value, Rejection> {
+    ) -> Result<Bytes, Rejection> {
         let entity = entity.parse().expect("an entity is written as type/key");
         let body = encode(&input).expect("the input has a JSON form");
         let request = Request::new(entity, origin, handler.into(), body);
         let result = self.run(&Request { caller: Some(self.caller), ..request });
         self.run_until(self.now());
-        let result = serde_json::from_slice(&result?).expect("a result is JSON");
-        std::mem::take(&mut self.direct_sends).answer(result)
+        let text = result?;
+        std::mem::take(&mut self.direct_sends).answer(parse(&text)).map(|_| text)
     }
 
     /// The keys of a type's entities that begin with `prefix`, in order.
@@ -231,7 +238,7 @@ impl TestKit {
 
     /// The events that an entity's commits have emitted, oldest first.
     pub fn events<S: State>(&self, key: &str) -> &[Value] {
-        self.events_of(&entity_of::<S>(key))
+        self.events.get(&entity_of::<S>(key)).map_or(&[], |it| &it.values)
     }
 
     /// How many of the timers that an entity has set for itself have neither fired nor been cancelled.
@@ -319,6 +326,10 @@ impl TestKit {
 
 fn token_named(name: &str) -> SealedToken {
     SealedToken::new(TokenId::new(name, "000000").expect("a token's name is not too long"))
+}
+
+fn parse(text: &[u8]) -> Value {
+    serde_json::from_slice(text).expect("a result or an event is JSON")
 }
 
 fn entity_of<S: State>(key: &str) -> Entity {

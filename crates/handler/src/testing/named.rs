@@ -1,15 +1,35 @@
-//! What the kit tells of an entity type that need not be a Rust type. Its typed methods are these.
+//! The kit by names and JSON text, for handlers in any language. Its typed methods rest on these.
 
+use bytes::Bytes;
 use serde::Serialize;
-use twinrun_proto::Entity;
 use twinrun_proto::json::encode;
-use twinrun_proto::request::{Purpose, Record, Request};
+use twinrun_proto::request::{Origin, Purpose, Record, Request};
+use twinrun_proto::{Entity, Seal};
 
-use super::{Due, TestKit, Value};
-use crate::runtime::{StateType, state_type};
+use super::{Due, Rejection, TestKit};
+use crate::runtime::{JsonText, StateType, state_type};
 
 #[doc(hidden)]
 impl TestKit {
+    pub fn invoke_for_text(
+        &mut self,
+        entity: &str,
+        handler: &str,
+        input: impl Serialize,
+    ) -> Result<Bytes, Rejection> {
+        let origin = Origin::Client { key: format!("test-{}", self.next_serial()).into() };
+        self.ask(origin, entity, handler, input)
+    }
+
+    pub fn query_for_text(
+        &mut self,
+        entity: &str,
+        name: &str,
+        input: impl Serialize,
+    ) -> Result<Bytes, Rejection> {
+        self.ask(Origin::Query { nonce: Seal(self.serial) }, entity, name, input)
+    }
+
     pub fn list_of(&self, kind: &str, prefix: &str) -> Vec<String> {
         let stored =
             self.records.iter().filter(|(it, record)| it.kind() == kind && !record.is_tombstone());
@@ -32,8 +52,8 @@ impl TestKit {
             .expect("the state is readable")
     }
 
-    pub fn events_of(&self, entity: &Entity) -> &[Value] {
-        self.events.get(entity).map_or(&[], Vec::as_slice)
+    pub fn events_of(&self, entity: &Entity) -> &[JsonText] {
+        self.events.get(entity).map_or(&[], |it| &it.texts)
     }
 
     pub fn timers_of(&self, entity: &Entity) -> usize {

@@ -1,0 +1,57 @@
+# Handlers in TypeScript
+
+**The problem.** Most teams that would use Twinrun write TypeScript. Copies must agree, so a JavaScript engine must hide its clock, its random numbers, its collector, and whatever one invocation leaves in memory for the next.
+
+## The engine
+
+A study with a prototype compared four designs. Its figures are microseconds for a bare transfer, on an overloaded host.
+
+| Design | Cost | Why not |
+| --- | --- | --- |
+| QuickJS, with its heap rewound | 13 | Chosen |
+| QuickJS with frozen globals | 9 | A module's counter made 14 of 20 calls diverge. |
+| A fresh QuickJS for each invocation | 350, or 15,000 with zod | Too slow |
+| WebAssembly, with a new instance each time | 133 or more | wasmtime takes 13 processor minutes to compile. |
+| Node in a process, or through bindings | 3 to 35, or 720 in a new context | A handler that calls `fetch` would pay once for each copy. |
+
+## What we changed from the prototype
+
+- **Rust never releases a value.** A handle borrows its session, and the rewind frees everything. We thought of handles that free themselves. Dropping one while another session has the heap must then either swap heaps or skip the release, and skipping makes reference counts, and so `WeakRef` and the memory limit, differ between copies.
+- **Code that copies run unequally often gets a session of its own:** `judge`, the reading of shared data, and the check of a sample. Only a handler's own state is read in its session, which saves a rewind and a parse.
+- **`cx.state()` is always answered after the promise jobs have run,** even if the turn is at hand. Otherwise a prelude and its replay could order their promises differently.
+- **A value is checked by encoding it before and after the schema.** The prototype also decoded it. That is needless once transforms are refused, and the encoder knows where the `bigint`s are.
+- **A page is copied at its first write,** and not when the snapshot is taken. Of about 800 pages, a deposit writes 85.
+- **The time zone is fixed by defining `localtime_r`.** Setting `TZ` is unsound once a program has threads, and a user's own worker may have some.
+- **The package is written out by the program.** Nothing is published, and a script and its host cannot then differ unnoticed. The package is TypeScript source, as building Twinrun must not need Node.
+
+## What failed
+
+- **Preparing each thread before it takes work was not enough.** A first invocation faults 85 pages, so the pool found handlers costly, and kept adding threads while the new ones were not yet asleep. After three calls, one worker had 23 threads and 133 MB. Worse, a thread that was still starting counted as at work, so the warm one could be sent to sleep. The pool now starts one thread at a time, and does not count it until it is ready.
+- **`new Promise` catches QuickJS's uncatchable error.** `for (;;) new Promise(() => { for (;;); })` ran for ever. A stopped session now has a stack limit of one byte, so no function can be entered.
+- **The test kit rounded integers of over 64 bits,** as it held results and events as `serde_json::Value`. The decoder refused them, so no test passed wrongly. The kit now keeps their texts too.
+- **A loop of slow built-in functions is not stopped,** as with `indexOf` on a list of 100,000. QuickJS polls after 10,000 steps, whatever they cost. A limit on time would end copies at different places, and earn sound machines strikes. A limit of 1 GiB allocated stops the loops that allocate, and the hang limit has the rest.
+
+## Figures
+
+The host's load was about 100 on 32 cores throughout, so trust the instructions more than the times.
+
+| One copy, release build | Instructions, Rust | TypeScript | Ratio | Ratio of times, three runs |
+| --- | --- | --- | --- | --- |
+| `deposit` | 8,536 | 111,857 | 13.1 | 19.6, 17.0, 11.1 |
+| `transfer` | 11,093 | 149,970 | 13.5 | 12.9, 9.4, 8.1 |
+| `authorize`, in its turn | 22,356 | 296,498 | 13.3 | 14.7, 15.7, 9.6 |
+| `authorize`, its prelude | | | | 24.7, 18.0, 10.4 |
+
+So the target of 15 times holds for instructions, and not reliably for time. The rewind is 35,000 of a deposit's instructions and about 30% of its time. A prelude also pays for being saved while it waits.
+Copying pages at their first write changed neither count nor time. Together with the pool's change, it took six workers from 1,767 MB to 1,061 MB under overload.
+
+- **The benchmark.** On 8 cores, in an optimised build without LTO, `halvard` passed its audit at 5,000 calls a second. Workers spent 0.75 ms on a call against Rust's 0.30, and the p99 was 2.8 s against 73 ms. At 10,000 they were overloaded, and committed 7,000 with a clean audit. **60,000 a second within 20 ms is not shown,** and at this cost the workers alone would need about 40 cores.
+- **Chaos.** `twinrun chaos --app LEDGER --workers 8 --rate 500 --seconds 90 --seed 1 --atomic` checked 313,732 answers, with 1,581 corruptions and no violation. `flip_late` never fired in it. The ledger's own suite catches that one, in both languages.
+- **Divergence.** A million invocations of the `sound` handlers in `testing/typescript/src/probes.ts`, on six worker processes, all committed at their first attempt. 30,000 or so overflowed their stacks, and each of the 250,385 that counted in a module's variable counted 1.
+- **The build.** QuickJS adds 15 processor seconds at `-O1` to the quick profile, beside the Rust of `crates/script` and five small crates.
+- **Rewinding.** 1,500 random programs gave the same in rewound engines as in fresh ones.
+
+## What is left
+
+- `twinrun dev` does not report each handler's cost.
+- The next gains are in the rewind. Most written pages differ only by reference counts that have returned to their values, but finding that out costs as much as copying.
