@@ -45,4 +45,9 @@ A replica puts an entry off at the first row that is not in memory, and later ap
 The first guess was the probes that each lookup sends to every loan. That change alone cured nothing. At 5,000 a second it took the lookups' p99 from 418 to 379 ms, which is within the noise. It is kept as it is exact.
 The last two changes were not measured apart. On the same cores `atomic` peaked at 7,400 a second, so they say little about a whole host.
 
-With `--memory-mb 128` and 5,000 offered, 2,432 committed, and the audit passed. That was not traced. An entry is still put off once for each cold state that its lookahead does not name, and each replica but the leader applies an entry with a lookup twice.
+## What is left
+
+At 5,000 a second, with no errors, the p50 was 159 ms and the p99 369 ms. With `--memory-mb 128`, 2,432 of 5,000 committed, and the audit passed.
+In a second such run a call spent 150 ms in the log on average and 15 ms at its crew, and four of each keeper's six busy lanes were nearly idle. So the followers probably wait, and do not compute.
+A follower learns of a lookup's rows only when it applies that entry, waits for another thread to read them, and applies the entry again. Those waits come one after another, 100 times a second.
+The next step is to have the lookahead fetch those ranges, as it does states. It was not tried.
