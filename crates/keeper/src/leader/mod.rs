@@ -12,7 +12,7 @@
 //! | `budget` | Says how much work of each class may be in hand, and whose. |
 //! | `admission` | Checks clients' calls, and answers repeats. `arrivals` has their keys looked up, and `key_expiry` says which are too old. |
 //! | `new_reads` | Fetches the states of a pass's reads together. |
-//! | `waiting_calls` | Starts new calls, has a burst wait, and refuses an overload. `read_shedding` refuses one of reads. |
+//! | `waiting_calls` | Starts new calls, has a burst wait, and refuses an overload, which `growth` detects. `read_shedding` refuses one of reads. |
 //! | `queues` | Keeps the open invocations, and starts each entity's runs. |
 //! | `endings` | Turns what comes back from a crew into log items. |
 //! | `proposal` | Gathers log items into entries. `until_proven` holds the answers that wait for one. |
@@ -38,6 +38,7 @@ mod effects;
 mod endings;
 mod expiry_time;
 mod fences;
+mod growth;
 mod invocation;
 mod key_expiry;
 mod listing;

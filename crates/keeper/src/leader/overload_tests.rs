@@ -14,10 +14,11 @@ use super::queues::Queues;
 use super::read_shedding::ReadShedding;
 use super::rig::{Book, keeper_with};
 use super::tests::load;
-use super::timing::{LOAD_WINDOW, OVERLOAD_AFTER};
+use super::timing::{LATE, LOAD_WINDOW, LONGEST_STALL, OVERLOAD_AFTER};
 use super::waiting_calls::WaitingCalls;
 use crate::ClientId;
 use crate::asker::Asker;
+use crate::busy_share::Pressure;
 use crate::env::Env;
 
 const FLUSHES_APART: Duration = Duration::from_millis(20);
@@ -66,10 +67,24 @@ impl Shard {
 
     fn flush(&mut self) {
         self.env.now.moment = self.env.now.moment + FLUSHES_APART;
+        for _ in self.budget.starts_left..STARTS_IN_A_FLUSH {
+            self.budget.load.note_finished(Duration::ZERO);
+        }
+        self.budget.load.poll(self.env.now.moment, 0, Pressure::None);
         for (id, _) in self.waiting.poll(&self.env, &mut self.queues, &mut self.budget) {
             self.budget.release(self.queues.dismiss(id).unwrap().permit);
             self.refused_late += 1;
         }
+    }
+
+    /// The same as [`Self::offer`], while no call can start.
+    fn offer_in_stall(&mut self, each: usize, time: Duration) -> usize {
+        self.flush();
+        let all = Amount::count(3 * self.env.config.tuning.open_invocations);
+        let held = self.budget.issue(Class::Call.of(Seal(7)), None, all);
+        let refused = self.offer(each, time);
+        self.budget.release([held]);
+        refused
     }
 
     fn in_line(&self) -> usize {
@@ -85,10 +100,50 @@ fn an_overload_leaves_no_line_behind() {
 }
 
 #[test]
+fn a_small_excess_is_refused_before_its_line_is_long() {
+    let (mut shard, mut longest) = (Shard::new(), 0);
+    let flushes_until_refusal = (0..100).position(|_| {
+        longest = longest.max(shard.in_line());
+        shard.offer(STARTS_IN_A_FLUSH * 11 / 10, FLUSHES_APART) > 0
+    });
+    assert!(flushes_until_refusal.is_some());
+    assert!(FLUSHES_APART * (longest / STARTS_IN_A_FLUSH) as u32 <= 2 * LATE, "{longest}");
+}
+
+#[test]
+fn an_excess_that_ends_soon_is_served() {
+    let mut shard = Shard::new();
+    let refused = shard.offer(3 * STARTS_IN_A_FLUSH, OVERLOAD_AFTER * 3 / 4)
+        + shard.offer(STARTS_IN_A_FLUSH / 2, 4 * OVERLOAD_AFTER);
+    assert_eq!((refused, shard.refused_late, shard.in_line()), (0, 0, 0));
+}
+
+#[test]
+fn what_gathers_in_a_stall_is_served_unless_the_stall_lasts() {
+    let refused_in = |stall| {
+        let (mut shard, usual) = (Shard::new(), STARTS_IN_A_FLUSH * 3 / 4);
+        shard.offer(usual, OVERLOAD_AFTER);
+        let refused = shard.offer_in_stall(usual, stall) + shard.offer(usual, 4 * stall);
+        assert_eq!(shard.in_line(), 0);
+        refused + shard.refused_late
+    };
+    assert_eq!(refused_in(LONGEST_STALL * 9 / 10), 0);
+    assert!(refused_in(LONGEST_STALL * 5 / 4) > 0);
+}
+
+#[test]
+fn a_caller_who_keeps_a_long_line_at_one_length_is_not_refused() {
+    let mut shard = Shard::new();
+    let refused = shard.offer(30 * STARTS_IN_A_FLUSH, FLUSHES_APART)
+        + shard.offer(STARTS_IN_A_FLUSH, 3 * LONGEST_STALL);
+    assert_eq!((refused, shard.refused_late), (0, 0));
+}
+
+#[test]
 fn a_burst_that_takes_long_to_drain_is_served_although_calls_keep_coming() {
     let mut shard = Shard::new();
     assert_eq!(shard.offer(50 * STARTS_IN_A_FLUSH, FLUSHES_APART), 0);
-    shard.offer(STARTS_IN_A_FLUSH / 2, 4 * OVERLOAD_AFTER);
+    assert_eq!(shard.offer(STARTS_IN_A_FLUSH / 2, 6 * OVERLOAD_AFTER), 0);
     assert_eq!((shard.refused_late, shard.in_line()), (0, 0));
 }
 
@@ -109,9 +164,9 @@ fn only_a_caller_who_is_being_refused_has_no_other_burst_absorbed() {
     let mut shard = Shard::new();
     shard.offer(3 * STARTS_IN_A_FLUSH, 2 * OVERLOAD_AFTER);
     for caller in [1, 2] {
-        (0..2 * STARTS_IN_A_FLUSH).for_each(|_| shard.call(caller, "deposit", 0).unwrap());
+        (0..4 * STARTS_IN_A_FLUSH).for_each(|_| shard.call(caller, "deposit", 0).unwrap());
     }
-    shard.flush();
+    shard.offer(0, LOAD_WINDOW + FLUSHES_APART);
     assert!(shard.call(1, "deposit", 0).is_err() && shard.call(2, "deposit", 0).is_ok());
 }
 
@@ -132,7 +187,7 @@ fn calls_to_large_states_wait_and_are_refused_by_their_bytes_while_others_pass()
     let mut shard = Shard::new();
     (0..100).for_each(|_| shard.call(1, "pay", BATCH_BYTES / 4).unwrap());
     assert_eq!(shard.in_line(), 96);
-    while shard.call(1, "pay", BATCH_BYTES / 4).is_ok() {
+    while (0..20).all(|_| shard.call(1, "pay", BATCH_BYTES / 4).is_ok()) {
         shard.flush();
     }
     assert!(shard.env.now.moment - Moment(0) >= OVERLOAD_AFTER);

@@ -22,10 +22,12 @@ pub const LATE_WHILE_FULL: Duration = ms(12);
 /// Both are later by this much for each plain beat by which the beat is stretched. With less, the few
 /// slowest of many shards would hold all their senders to batches of one send.
 pub const LATER_FOR_EACH_BEAT: Duration = ms(30);
-/// Calls that wait this long for room are an overload, which is over once none has been refused for as
-/// long. A shorter wait is a burst, and drains.
+/// Callers who ask for too much for this long are an overload, which is over once none has been refused
+/// for as long. A shorter excess is a burst, and drains.
 pub const OVERLOAD_AFTER: Duration = ms(400);
-/// The calls that got in line before an overload showed are refused if they have not started by then.
+/// The calls that gather while a shard is held up, as by a pause or a slow disk, may wait this long.
+pub const LONGEST_STALL: Duration = ms(1000);
+/// Even in a line that does not grow, calls are refused if they have not started by then.
 pub const LONGEST_WAIT_FOR_ROOM: Duration = ms(5000);
 /// A receiver is far behind once its backlog of sends has been large for this long. A failover is shorter.
 pub const BEHIND_AFTER: Duration = ms(1000);

@@ -1,11 +1,12 @@
 //! Starts the calls that the budget has room for, and tells a burst of the others from an overload.
 //!
 //! A burst, such as what gathered during a failover, waits here and drains. Waiting costs a call only
-//! its memory, so the work in hand stays as small as it is efficient. A line that does not drain is only
-//! delay, so its owners are refused at once for as long as they keep asking for too much. If it is still
-//! growing by then, so are the calls in it, or each answer would be seconds late until they had all run.
+//! its memory, so the work in hand stays as small as it is efficient. A line that keeps [growing](Growth)
+//! is only delay. The calls in it are refused, and so are its owners' next ones, at once, for as long as
+//! they keep asking for too much.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use twinrun_proto::client::Reply;
 use twinrun_proto::encoded_request::EncodedRequest;
@@ -13,6 +14,7 @@ use twinrun_proto::limits::BATCH_BYTES;
 use twinrun_proto::{InvocationId, Moment, Seal};
 
 use super::budget::{Account, Amount, Budget, Class, Lines, STARTS_IN_A_FLUSH};
+use super::growth::{Growth, Window};
 use super::invocation::Invocation;
 use super::questions::disk_is_full;
 use super::queues::{Queues, STUCK_CALLS, Slot};
@@ -30,18 +32,10 @@ pub struct WaitingCalls {
     lines: Lines<Slot>,
     /// The lines that take no calls and the callers that they belong to, and until when.
     overloaded: Map<Seal, Moment>,
-    /// At the start of the last window, and of the present one.
-    backlogs: [Backlog; 2],
+    growths: BTreeMap<Account, Growth>,
     measure_at: Moment,
     /// The calls of the lines that have been cut, which are yet to be refused.
     cut: VecDeque<Slot>,
-}
-
-#[derive(Default)]
-struct Backlog {
-    lengths: Map<Seal, usize>,
-    /// All calls, whether they wait or have started.
-    calls: usize,
 }
 
 enum Verdict {
@@ -72,7 +66,7 @@ impl WaitingCalls {
     ) -> Result<(), Box<Reply>> {
         let line = match judge(env, &call, queues, budget) {
             Verdict::Start => None,
-            Verdict::Wait(lacking) => Some(self.find_line(&call, lacking, queues, budget)?),
+            Verdict::Wait(lacking) => Some(self.find_line(&call, lacking, budget)?),
             Verdict::Refuse(reply) => return Err(reply),
         };
         let class = if line.is_some() { Class::WaitingCall } else { Class::Call };
@@ -115,15 +109,13 @@ impl WaitingCalls {
         budget: &mut Budget,
     ) -> Vec<(InvocationId, Box<Reply>)> {
         let now = env.now.moment;
+        if now >= self.measure_at {
+            self.measure_at = now + LOAD_WINDOW;
+            self.cut_overloaded_lines(now, queues, budget);
+        }
         let cut = self.cut.drain(..self.cut.len().min(REFUSALS_IN_A_FLUSH));
         let cut = cut.filter_map(|slot| queues.open.get(slot));
         let mut refused: Vec<_> = cut.map(|call| (call.request.id(), Reply::Shed.into())).collect();
-        if now >= self.measure_at {
-            self.measure_at = now + LOAD_WINDOW;
-            let lengths = self.lines.lengths().map(|(it, length)| (it.owner, length)).collect();
-            self.backlogs.swap(0, 1);
-            self.backlogs[1] = Backlog { lengths, calls: calls_in(budget) };
-        }
         (budget.starts_left, budget.state_bytes_left) = (STARTS_IN_A_FLUSH, BATCH_BYTES);
         self.overloaded.retain(|_, until| now < *until);
         while let Some((_, slot)) = { self.lines.pop(may_leave(env, queues, budget)) } {
@@ -140,7 +132,24 @@ impl WaitingCalls {
                 Verdict::Refuse(reply) => refused.push((call.request.id(), reply)),
             }
         }
+        self.growths.retain(|line, _| self.lines.has_line(*line));
         refused
+    }
+
+    fn cut_overloaded_lines(&mut self, now: Moment, queues: &Queues, budget: &Budget) {
+        let shard = Window { calls: calls_in(budget), has_stalled: budget.load.has_stalled() };
+        for (line, length) in Vec::from_iter(self.lines.lengths()) {
+            let first = self.lines.look_at(line).1.and_then(|slot| queues.open.get(*slot));
+            let waited = first.map_or(Duration::ZERO, |call| now - call.arrived);
+            // A caller who is being refused already has no burst to absorb.
+            let is_refused = |call| self.overloaded.contains_key(&all_lines_of(caller_of(call)));
+            if waited >= LATE_WHILE_FULL && first.is_some_and(is_refused)
+                || self.growths.entry(line).or_default().is_overload(length, waited, shard)
+            {
+                self.overloaded.insert(line.owner, now + OVERLOAD_AFTER);
+                self.cut.extend(self.lines.remove(line));
+            }
+        }
     }
 
     pub fn has_ready(&self, env: &Env, queues: &Queues, budget: &Budget) -> bool {
@@ -161,7 +170,6 @@ impl WaitingCalls {
         &mut self,
         call: &Invocation,
         lacking: Lacking,
-        queues: &Queues,
         budget: &mut Budget,
     ) -> Result<Account, Box<Reply>> {
         let (now, request, of_entity) = (call.arrived, &call.request, own_line(call));
@@ -177,30 +185,16 @@ impl WaitingCalls {
         } else {
             (shared_line(request, caller_of(call)), Reply::Full)
         };
-        let (length, first) = self.lines.look_at(line);
-        let first = first.and_then(|slot| queues.open.get(*slot));
+        let (length, _) = self.lines.look_at(line);
         let owners = (request.kind(), caller_of(call), Amount::count(length));
-        // A caller who is being refused already has no burst to absorb.
-        let caller = all_lines_of(caller_of(call));
-        let patience =
-            if self.overloaded.contains_key(&caller) { LATE_WHILE_FULL } else { OVERLOAD_AFTER };
-        let has_stood = first.is_some_and(|call| now - call.arrived >= patience);
         if !self.overloaded.contains_key(&line.owner)
-            && !has_stood
             && budget.admits(Class::WaitingCall, owners, Amount::of_call(request))
         {
             return Ok(line);
         }
-        let was_open = self.overloaded.insert(line.owner, now + OVERLOAD_AFTER).is_none();
-        // After a stall, a line grows while the calls that had started drain. That is no overload.
-        let Backlog { lengths, calls } = &self.backlogs[0];
-        let is_growing =
-            length > lengths.get(&line.owner).copied().unwrap_or(0) && calls_in(budget) > *calls;
-        if was_open && has_stood && is_growing {
-            self.cut.extend(self.lines.remove(line));
-        }
+        self.overloaded.insert(line.owner, now + OVERLOAD_AFTER);
         if matches!(refusal, Reply::Full) {
-            self.overloaded.insert(caller, now + OVERLOAD_AFTER);
+            self.overloaded.insert(all_lines_of(caller_of(call)), now + OVERLOAD_AFTER);
             budget.load.note_refusal(now);
         }
         Err(refusal.into())

@@ -31,6 +31,10 @@ const FLOOR_DIVISOR: usize = 16;
 /// or by this under pressure, while calls are being refused anyway.
 const TIGHT_FLOOR_DIVISOR: usize = 64;
 const AVERAGED_WINDOWS: u32 = 32;
+/// A window that finishes no more than this share of the average was held up, as by a disk or a pause.
+const STALLED_SHARE: f64 = 0.9;
+/// The same under pressure, as an overload itself can cost a shard nearly half its pace.
+const STALLED_SHARE_UNDER_PRESSURE: f64 = 0.25;
 
 pub struct Load {
     pub stretch: Stretch,
@@ -44,6 +48,7 @@ pub struct Load {
     turns_per_window: f64,
     /// How many windows those cover. A new leader must not look idle, or the balancer moves others.
     averaged: u32,
+    has_stalled: bool,
     /// The pressure that made the last window late, if any did.
     late_for: Pressure,
     /// The same at receivers, and until when that is believed.
@@ -74,6 +79,7 @@ impl Load {
             per_window: 0.0,
             turns_per_window: 0.0,
             averaged: 0,
+            has_stalled: false,
             late_for: Pressure::None,
             at_receivers: (Pressure::None, Moment::default()),
             refuses_until: Moment::default(),
@@ -87,6 +93,11 @@ impl Load {
 
     pub fn per_second(&self) -> u32 {
         (self.per_window / LOAD_WINDOW.as_secs_f64()) as u32
+    }
+
+    /// Whether the last window was held up by something other than its load.
+    pub fn has_stalled(&self) -> bool {
+        self.has_stalled
     }
 
     /// What this shard's senders should hear, as it cannot refuse their sends.
@@ -132,6 +143,10 @@ impl Load {
         }
         let next = Window { ends: now + LOAD_WINDOW, ..Window::default() };
         let Window { turns, finished, late, very_late, .. } = mem::replace(&mut self.window, next);
+        let pressure = own.max(self.pressure_at_receivers(now));
+        let share =
+            if pressure == Pressure::None { STALLED_SHARE } else { STALLED_SHARE_UNDER_PRESSURE };
+        self.has_stalled = f64::from(finished) <= share * self.per_window;
         self.averaged = AVERAGED_WINDOWS.min(self.averaged + 1);
         self.per_window += (f64::from(finished) - self.per_window) / f64::from(self.averaged);
         self.turns_per_window +=
@@ -139,7 +154,6 @@ impl Load {
 
         let is_late = late * LATE_ONE_IN > finished;
         self.late_for = if is_late { own } else { Pressure::None };
-        let pressure = own.max(self.pressure_at_receivers(now));
         self.stretch.end_window(pressure);
         let late_after = if pressure == Pressure::FullLane { LATE_WHILE_FULL } else { LATE };
         self.late_after = late_after + self.stretch.added_wait();
@@ -167,7 +181,8 @@ impl Load {
     fn floor(&self, now: Moment, pressure: Pressure) -> usize {
         let is_lowered = pressure != Pressure::None && now < self.refuses_until;
         let divisor = if is_lowered { TIGHT_FLOOR_DIVISOR } else { FLOOR_DIVISOR };
-        let usual = self.per_window * self.late_after.min(LATE / 2).div_duration_f64(LOAD_WINDOW);
+        let span = (self.late_after * 2 / 3).min(LATE / 2);
+        let usual = self.per_window * span.div_duration_f64(LOAD_WINDOW);
         self.ceiling.div_ceil(divisor).max(usual as usize)
     }
 }
@@ -271,6 +286,20 @@ mod tests {
             refusing(Pressure::FullLane)(load, now)
         });
         assert!((4000..6000).contains(&limit), "{limit}");
+    }
+
+    #[test]
+    fn half_the_usual_pace_is_a_stall_unless_a_lane_is_full() {
+        let has_stalled = |finished, pressure| {
+            let mut load = Load::new(3200);
+            for (window, finished) in [(1, 100), (2, finished)] {
+                (0..finished).for_each(|_| load.note_finished(Duration::ZERO));
+                load.poll(Moment::default() + window * LOAD_WINDOW, 0, pressure);
+            }
+            load.has_stalled()
+        };
+        assert!(!has_stalled(100, Pressure::None) && has_stalled(50, Pressure::None));
+        assert!(!has_stalled(50, Pressure::FullLane) && has_stalled(0, Pressure::FullLane));
     }
 
     #[test]
