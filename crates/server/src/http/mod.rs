@@ -87,7 +87,7 @@ impl Server {
             twinrun_http::take_turns(&mut runtime, api.clone());
             runtime.build()
         });
-        let threads = Threads::start(runtimes)?;
+        let threads = Threads::start(runtimes, lanes.polling())?;
         let port = Arc::new(Port { keeper, is_https: args.serves_https(), apis });
         let closing = watch::Sender::new(false);
         let accepting =

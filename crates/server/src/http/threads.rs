@@ -15,6 +15,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, Runtime};
+use twinrun_cores::Cores;
+
+use crate::lane::Polling;
 
 pub(crate) const THREAD_NAME: &str = "http";
 /// So that a burst after a quiet spell does not all fall on one thread.
@@ -47,11 +50,15 @@ pub(super) struct Threads {
     /// The first so many threads serve all the connections.
     working: AtomicUsize,
     load: Mutex<Load>,
+    polling: Arc<Polling>,
 }
 
 impl Threads {
     /// Starts a thread for each runtime. They last as long as the process.
-    pub fn start(runtimes: impl Iterator<Item = io::Result<Runtime>>) -> io::Result<Arc<Self>> {
+    pub fn start(
+        runtimes: impl Iterator<Item = io::Result<Runtime>>,
+        polling: Arc<Polling>,
+    ) -> io::Result<Arc<Self>> {
         let mut handles = Vec::new();
         // Each goes to its thread before the next can fail, as Tokio panics if a task drops a runtime.
         for (number, runtime) in runtimes.enumerate() {
@@ -65,7 +72,7 @@ impl Threads {
             )?;
         }
         let load = Mutex::new(Load::new(handles.len(), Instant::now()));
-        Ok(Arc::new(Self { runtimes: handles, working: THREADS_MIN.into(), load }))
+        Ok(Arc::new(Self { runtimes: handles, working: THREADS_MIN.into(), load, polling }))
     }
 
     /// Runs the connection with this number to its end, on whichever thread that falls to.
@@ -98,7 +105,9 @@ impl Threads {
         if POLLS.get() == 0 {
             let total = twinrun_http::busy_time();
             let busy = total.saturating_sub(BUSY_TIME.replace(total));
-            if let Some(working) = self.load.lock().note(busy, Instant::now()) {
+            self.polling.note_work_of_port(busy);
+            let cores = || Cores::allowed().0.len();
+            if let Some(working) = self.load.lock().note(busy, Instant::now(), cores) {
                 tracing::debug!(working, "the number of HTTP threads at work has changed");
                 self.working.store(working, Relaxed);
             }
@@ -129,7 +138,15 @@ impl Load {
     }
 
     /// Adds one thread's busy time. Gives the number that should work, if that has changed.
-    fn note(&mut self, busy: Duration, now: Instant) -> Option<usize> {
+    ///
+    /// A thread that waits for a core is busy too. More threads than the `cores` that they may use would
+    /// only wait longer, and would crowd out the followers, which share those cores.
+    fn note(
+        &mut self,
+        busy: Duration,
+        now: Instant,
+        cores: impl FnOnce() -> usize,
+    ) -> Option<usize> {
         self.busy += busy;
         let period = now - self.period_began;
         if period < PERIOD {
@@ -148,7 +165,8 @@ impl Load {
             () if is_low => self.working - 1,
             () => self.working,
         };
-        let before = std::mem::replace(&mut self.working, wanted.clamp(THREADS_MIN, self.most));
+        let wanted = wanted.min(cores()).clamp(THREADS_MIN, self.most);
+        let before = std::mem::replace(&mut self.working, wanted);
         (self.working != before).then_some(self.working)
     }
 }
@@ -172,23 +190,33 @@ mod tests {
         for (busy_threads, periods, working) in steps.into_iter().chain(rest) {
             for _ in 0..periods {
                 now += PERIOD;
-                load.note(PERIOD.mul_f64(busy_threads), now);
+                load.note(PERIOD.mul_f64(busy_threads), now, || 24);
             }
             assert_eq!(load.working, working, "after {periods} periods at {busy_threads}");
         }
     }
 
+    #[test]
+    fn no_more_threads_work_than_there_are_cores_for() {
+        let now = Instant::now();
+        let mut load = Load::new(8, now);
+        assert_eq!(load.note(8 * PERIOD, now + PERIOD, || 3), Some(3));
+    }
+
     #[tokio::test]
     async fn a_runtime_that_cannot_be_made_is_an_error() {
         let first = tokio::runtime::Builder::new_current_thread().build();
-        let started = Threads::start([first, Err(io::Error::other("no descriptor"))].into_iter());
+        let started = Threads::start(
+            [first, Err(io::Error::other("no descriptor"))].into_iter(),
+            Arc::default(),
+        );
         assert_eq!(started.err().unwrap().to_string(), "no descriptor");
     }
 
     #[tokio::test]
     async fn a_connection_moves_with_its_socket_and_loses_no_byte() {
         let runtime = |_| tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let threads = Threads::start((0..4).map(runtime)).unwrap();
+        let threads = Threads::start((0..4).map(runtime), Arc::default()).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let accepted = listener.accept().await.unwrap().0.into_std().unwrap();

@@ -29,6 +29,8 @@ pub(crate) struct Polling {
     lanes: Mutex<Vec<(Thread, Arc<Usage>)>>,
     carrier: OnceLock<Thread>,
     wants_carrier: AtomicBool,
+    /// For how long the threads of the HTTP port have been busy since the last review.
+    port_micros: AtomicU32,
 }
 
 /// What a lane has done since the last review. Aligned, so that no two share a cache line.
@@ -78,6 +80,10 @@ impl Polling {
         self.wants_carrier.load(Relaxed)
     }
 
+    pub fn note_work_of_port(&self, time: Duration) {
+        self.port_micros.fetch_add(time.as_micros() as u32, Relaxed);
+    }
+
     pub(super) async fn follow_machine(self: Arc<Self>, router: Router) {
         let (mut last, mut bound, mut has_held) = (Reading::take(), BTreeMap::new(), false);
         let (mut allowance, mut log_writer) = (Allowance::default(), None);
@@ -92,10 +98,14 @@ impl Polling {
                 Some(_) => Allowance { may_bind: !bound.is_empty(), ..allowance },
                 None => Allowance::default(),
             };
-            self.most.store(pollers_on(allowance.cores), Relaxed);
+            let port = Duration::from_micros(self.port_micros.swap(0, Relaxed).into());
+            let port = port.div_duration_f64(earlier.at.elapsed()).round() as usize;
+            let pollers = pollers_on(allowance.cores, 0);
+            self.most.store(pollers, Relaxed);
             router.limit_leaders(room_on(allowance.cores));
-            let mut lanes = self.take_pollers(earlier.at.elapsed());
-            lanes.truncate(if allowance.may_bind { pollers_on(allowance.cores) } else { 0 });
+            let mut lanes =
+                self.take_pollers(earlier.at.elapsed(), pollers_on(allowance.cores, port));
+            lanes.truncate(if allowance.may_bind { pollers } else { 0 });
             let cores = &last.as_ref().unwrap_or(&earlier).cores;
             // The last review may have undone a change of cores that came just before it held the threads.
             let may_be_stale = has_held && *cores != earlier.cores;
@@ -117,8 +127,10 @@ impl Polling {
     }
 
     /// The lanes that have polled in the `span` since the last call, from the one that did so most. The
-    /// carrier follows them if it is wanted from now on.
-    fn take_pollers(&self, span: Duration) -> Vec<Thread> {
+    /// carrier follows them if it is wanted from now on, and fewer lanes poll than there is `room` for.
+    ///
+    /// Only the carrier makes way for the HTTP port. A full lane that stopped polling would hold up more.
+    fn take_pollers(&self, span: Duration, room: usize) -> Vec<Thread> {
         let lanes = self.lanes.lock();
         let polls = lanes.iter().map(|(lane, usage)| (usage.polls.swap(0, Relaxed), *lane));
         let mut polls: Vec<_> = polls.filter(|(polls, _)| *polls > 0).collect();
@@ -126,7 +138,7 @@ impl Polling {
         let worked = lanes.iter().map(|(_, usage)| usage.worked_micros.swap(0, Relaxed)).max();
         let share = Duration::from_micros(worked.unwrap_or(0).into()).div_duration_f64(span);
         let enough = if self.wants_carrier() { CARRIED_FROM / 2.0 } else { CARRIED_FROM };
-        let wants_carrier = share >= enough && polls.len() < self.most.load(Relaxed);
+        let wants_carrier = share >= enough && polls.len() < room;
         self.wants_carrier.store(wants_carrier, Relaxed);
         let carrier = self.carrier.get().filter(|_| wants_carrier);
         polls.into_iter().rev().map(|(_, lane)| lane).chain(carrier.copied()).collect()
@@ -168,9 +180,10 @@ impl Reading {
     }
 }
 
-/// Followers, the log, the savers and the HTTP port need about half of the cores, and at least two.
-fn pollers_on(cores: usize) -> usize {
-    cores.div_ceil(2).min(cores.saturating_sub(2))
+/// Followers, the log, the savers and the HTTP port need about half of the cores, and at least two beside
+/// those that the `port` keeps busy.
+fn pollers_on(cores: usize, port: usize) -> usize {
+    cores.div_ceil(2).min(cores.saturating_sub(2 + port))
 }
 
 /// How many busy shards a keeper can lead well. Each needs a core, and one more for the following and
@@ -180,7 +193,7 @@ fn leaders_on(cores: usize) -> usize {
 }
 
 fn room_on(cores: usize) -> Room {
-    Room { usual: leaders_on(cores), utmost: pollers_on(cores) }
+    Room { usual: leaders_on(cores), utmost: pollers_on(cores, 0) }
 }
 
 /// Gives each of these lanes a core, which it keeps if it has one, and frees the other lanes.
@@ -216,7 +229,7 @@ mod tests {
             let later = Reading { at: at + REVIEW_EVERY, cores, idle, own };
             let allowed = later.allowance_since(&earlier);
             assert_eq!(
-                (pollers_on(allowed.cores), allowed.may_bind),
+                (pollers_on(allowed.cores, 0), allowed.may_bind),
                 (pollers, may_bind),
                 "{case}"
             );
@@ -226,7 +239,12 @@ mod tests {
     #[test]
     fn no_split_takes_the_carriers_core() {
         assert_eq!([1, 4, 7, 8, 16].map(leaders_on), [1, 1, 2, 3, 7]);
-        assert!((4..64).all(|cores| leaders_on(cores) < pollers_on(cores)));
+        assert!((4..64).all(|cores| leaders_on(cores) < pollers_on(cores, 0)));
+    }
+
+    #[test]
+    fn a_busy_http_port_takes_the_carriers_core_only_on_a_small_machine() {
+        assert_eq!([5, 6, 8, 16].map(|cores| pollers_on(cores, 2)), [1, 2, 4, 8]);
     }
 
     #[test]
@@ -254,7 +272,7 @@ mod tests {
             polling.most.store(most, Relaxed);
             drop(lane.permit());
             lane.note_work(REVIEW_EVERY.mul_f64(share));
-            let pollers = polling.take_pollers(REVIEW_EVERY).len();
+            let pollers = polling.take_pollers(REVIEW_EVERY, most).len();
             assert_eq!(
                 (polling.wants_carrier(), pollers),
                 (is_wanted, 1 + usize::from(is_wanted)),
@@ -268,7 +286,7 @@ mod tests {
         let (polling, all, mut bound) = (Polling::default(), Cores::allowed(), BTreeMap::new());
         let other = std::thread::spawn(Thread::current).join().unwrap();
         let mut review = || {
-            rebind(&mut bound, &polling.take_pollers(REVIEW_EVERY), &all);
+            rebind(&mut bound, &polling.take_pollers(REVIEW_EVERY, 1), &all);
             [Thread::current(), other].map(|thread| cores_for(thread, &bound, &all).0)
         };
         polling.most.store(1, Relaxed);
