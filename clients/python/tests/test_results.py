@@ -42,6 +42,11 @@ def read(client: Client, kind: Any, text: str) -> Any:
 
 def test_a_number_keeps_its_digits_without_a_handler(echoing: Client) -> None:
     cases = {RATE: Decimal(RATE), "1e400": Decimal("1e400"), "0.10": 0.1, "9" * 5000: 10**5000 - 1}
+    cases |= {"9.99999999999999": 9.99999999999999, "1E-400": Decimal("1e-400")}
+    cases |= {
+        "9.007199254740993": 9.007199254740993,
+        "9.000000000000003": Decimal("9.000000000000003"),
+    }
     for text, number in cases.items():
         done = echoing.invoke("till/a", "echo", text.encode(), key="k")
         assert (done.result, type(done.result), done.result_json) == (number, type(number), text)

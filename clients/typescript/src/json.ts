@@ -2,8 +2,11 @@
 
 import { compareNumber, isInteger, LosslessNumber, parse, stringify } from 'lossless-json';
 
-/** Every number that a `number` cannot hold has this many digits, or an exponent of this many. */
-const LONG_NUMBER = /[\d.]{16}|\de[+-]?\d{3}/i;
+/**
+ * Every number that a `number` cannot hold has this many digits, or an exponent of this many. It must be
+ * where a value can begin, or each card number and many a UUID would take the slow parser.
+ */
+const LONG_NUMBER = /(?:^|[:,[])\s*-?(?:[\d.]{16}|[\d.]+e[+-]?\d{3})/i;
 const [QUOTE, BACKSLASH, COLON, COMMA, OPEN_OBJECT, OPEN_ARRAY, CLOSE_OBJECT, CLOSE_ARRAY] = Buffer.from('"\\:,{[}]');
 
 export function decode(text: string): unknown {

@@ -181,7 +181,8 @@ test('a result keeps every digit, and its text', async (t) => {
   const echo: Fault = async (request) => answerWith(`{"x":{"result":"result"},"result":${await request.text()},"version":1}`)(request);
   const echoing = new Client(await faulty(t, Array<Fault>(99).fill(echo)), token);
   const long = ['1234567890.123456789012', '0.10000000000000001', '1e400', '-1e-400'];
-  const cases = [...long.map((it) => [it, new LosslessNumber(it)] as const), ['0.30000000000000004', 0.1 + 0.2], ['[1e300,2.0,-0.0]', [1e300, 2, -0]], ['["\\\\","\\"},"]', ['\\', '"},']]] as const;
+  const cases = [...long.map((it) => [it, new LosslessNumber(it)] as const), ['0.30000000000000004', 0.1 + 0.2], ['[1,\n -9007199254740993]', [1, -9007199254740993n]],
+    ['[1e300,2.0,-0.0]', [1e300, 2, -0]], ['["\\\\","\\"},"]', ['\\', '"},']]] as const;
   for (const [body, result] of cases) {
     const done = await echoing.submit({ entity: 'till/a', handler: 'echo', key, body });
     assert.deepEqual([done.result, done.resultJson], [result, body]);

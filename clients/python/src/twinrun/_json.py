@@ -9,6 +9,8 @@ from typing import Any
 from ._read_back import Contents
 
 _PUNCTUATION = re.compile(r"\s*[{:,]\s*")
+# A float keeps any 15 digits, beside which this counts the point.
+_EXACT_LENGTH = 16
 _SKIP_VALUE = json.JSONDecoder(parse_int=str, parse_float=str).raw_decode
 
 
@@ -38,7 +40,10 @@ def _decimal(digits: str) -> Decimal | float:
 
 
 def _float_if_exact(digits: str) -> Decimal | float:
-    rounded, exact = float(digits), _decimal(digits)
+    rounded = float(digits)
+    if len(digits) <= _EXACT_LENGTH and "e" not in digits and "E" not in digits:
+        return rounded
+    exact = _decimal(digits)
     return rounded if Decimal(repr(rounded)) == exact else exact
 
 
