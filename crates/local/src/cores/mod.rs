@@ -112,8 +112,11 @@ impl Table {
         }
         self.held.retain(|process, _| parties.contains_key(process));
         for (process, party) in parties {
-            let share = || Cores(self.shares.of(party).map(|nth| self.all.0[nth]).collect());
-            let cores = if takes_cores { share() } else { self.all.clone() };
+            // A generator's thread that stays on the interrupted core sends tens of milliseconds late.
+            // With fewer than three other cores, its threads would wait longer for each other.
+            let skipped = usize::from(process == own.0 && self.shares.of(party).count() > 3);
+            let share = self.shares.of(party).skip(skipped).map(|nth| self.all.0[nth]);
+            let cores = if takes_cores { Cores(share.collect()) } else { self.all.clone() };
             if *self.held.get(&process).unwrap_or(&self.all) != cores {
                 cores.hold(process);
                 self.held.insert(process, cores);
