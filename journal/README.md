@@ -106,6 +106,7 @@ Each file is named after its symptom.
 - [Prior work: what we take and what we reject](design/prior-work.md)
 - [One path for everything that leaves a shard](design/proofs.md)
 - [The Python and TypeScript clients under load](design/python-and-typescript-clients.md)
+- [Queues and stalls on one host](design/queues-and-stalls.md)
 - [Queries](design/queries.md)
 - [Listings and exports of states](design/listings.md)
 - [Reads](design/reads.md)

@@ -113,3 +113,5 @@ Two runs after that change refused none and 57,500. In the second of those the m
 **Costly handlers were never shed.** With 500 µs a copy on 6 cores and 10,000 calls a second, calls waited over 500 ms at the workers, were set aside for their age, and so made room for more.
 The old code committed 751 a second, refused 10 calls, and left 54,900 with no outcome. Now no call is set aside for its age while the workers are full. One run committed 3,284 a second, and every
 other call got 429. Its p99 of answered calls was still 4.6 s, as the floor of 256 calls for each shard is a second of such work, and the first 1,024 are more.
+
+[Queues and stalls](queues-and-stalls.md#one-rule-for-bursts-stalls-and-overloads) has the rule that has since replaced the wait of 400 ms.
