@@ -417,3 +417,15 @@ fn a_cut_that_is_dated_ahead_hides_no_payout_of_a_deleted_successor() {
     fs::remove_dir_all(family.archive.join(&family.timelines[1])).unwrap();
     assert_eq!(family.replace(0, &[]).unwrap(), ["rent"]);
 }
+
+/// The third timeline then never learns when the second ended.
+#[test]
+#[should_panic(expected = "the payout is not listed")]
+fn known_issue_a_cut_that_is_dated_ahead_hides_no_successor_that_is_deleted_at_once() {
+    let (mut family, before) = successor_of_a_cut_that_is_dated_ahead();
+    assert_eq!(family.replace(1, &["--until", &before]).unwrap(), ["rent"]);
+    fs::remove_dir_all(family.archive.join(&family.timelines[1])).unwrap();
+    drop(family.start_last());
+    family.replace(2, &[]).unwrap();
+    assert_eq!(family.replace(0, &[]).unwrap(), ["rent"], "the payout is not listed");
+}
