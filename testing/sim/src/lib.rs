@@ -59,6 +59,7 @@ mod rehearsals;
 mod restores;
 mod runbook;
 mod scale;
+mod side_by_side;
 mod sizes;
 mod splits;
 #[cfg(test)]
@@ -88,6 +89,7 @@ pub use outside::Services;
 pub use plan::Plan;
 pub use rehearsals::Rehearsal;
 pub use scale::{Scale, scale};
+pub use side_by_side::side_by_side;
 pub use timing::{Load, Timing, Trial, time};
 pub use trouble::Trouble;
 pub use world::Host;

@@ -1,24 +1,22 @@
 //! A quick fixed set of seeds. `twinrun-sim` runs many more.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-
 use clap::ValueEnum;
-use twinrun_sim::{Disaster, Feature, Plan, Trouble, run};
+use twinrun_sim::{Disaster, Feature, Plan, Trouble, run, side_by_side};
 
 const SEEDS: u64 = 150;
 
+fn expect_all_to_pass(plans: impl Iterator<Item = Plan>) {
+    let failures = side_by_side(plans, |plan| {
+        let seed = plan.seed;
+        run(plan).1.err().map(|failure| format!("seed {seed} fails {failure}"))
+    });
+    let failures = Vec::from_iter(failures.flatten());
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
 #[test]
 fn every_promise_holds() {
-    const THREADS: usize = 10;
-    let next = AtomicU64::new(0);
-    let work = || {
-        while let seed @ ..SEEDS = next.fetch_add(1, Ordering::Relaxed) {
-            if let (_, Err(failure)) = run(Plan::random(seed)) {
-                panic!("seed {seed} fails {failure}");
-            }
-        }
-    };
-    std::thread::scope(|scope| (0..THREADS).for_each(|_| drop(scope.spawn(work))));
+    expect_all_to_pass((0..SEEDS).map(Plan::random));
 }
 
 /// So the seeds above cannot miss one, whatever else is added.
@@ -39,9 +37,7 @@ macro_rules! with_no_disaster {
     ($($name:ident: $feature:ident, $seeds:literal;)*) => {$(
         #[test]
         fn $name() {
-            for seed in 0..$seeds {
-                assert_eq!(run(Plan::plain(seed).with(Feature::$feature)).1, Ok(()), "seed {seed}");
-            }
+            expect_all_to_pass((0..$seeds).map(|seed| Plan::plain(seed).with(Feature::$feature)));
         }
     )*};
 }
@@ -63,9 +59,7 @@ with_no_disaster! {
 
 #[test]
 fn a_recovery_to_before_a_split_lists_all_that_it_loses() {
-    for seed in 0..4 {
-        assert_eq!(run(Plan::plain(seed).with_lost_split()).1, Ok(()), "seed {seed}");
-    }
+    expect_all_to_pass((0..4).map(|seed| Plan::plain(seed).with_lost_split()));
 }
 
 /// In the first, a spare is recovered and later gets slots. In the second, a parent goes back to its fork.

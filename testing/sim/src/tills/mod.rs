@@ -216,7 +216,8 @@ fn recover_round_after_round(seed: u64) -> usize {
 
 #[test]
 fn recoveries_beside_splits_pay_nothing_twice_and_list_all_that_they_tear() {
-    assert!((0..8).map(recover_round_after_round).sum::<usize>() > 8, "few calls were torn");
+    let torn: usize = crate::side_by_side(0..8, recover_round_after_round).sum();
+    assert!(torn > 8, "few calls were torn");
 }
 
 /// An order from shard 1 to shard 0, and the keepers of shard 1, of which the last leads it. With four

@@ -150,7 +150,7 @@ fn loans_and_delegations_go_on_through_splits_and_a_restore() -> Result<(), Fail
 /// The loss leaves loans that only one side knows of, and delegations whose ends are lost.
 #[test]
 fn calls_go_on_after_a_shard_has_lost_commits_in_the_middle_of_them() -> Result<(), Failure> {
-    (0..4 * SEEDS).try_for_each(|seed| {
+    twinrun_sim::side_by_side(0..4 * SEEDS, |seed| {
         let mut plan = Plan::calm(seed).with(Feature::Purses);
         (plan.accounts, plan.shape.shards, plan.keepers) = (6, 4, 4 + seed as usize % 3);
         plan.tuning.open_invocations = 8;
@@ -159,6 +159,7 @@ fn calls_go_on_after_a_shard_has_lost_commits_in_the_middle_of_them() -> Result<
         cluster.pay_in_cycles(30, SECOND);
         cluster.audit()
     })
+    .collect()
 }
 
 /// Pays each pair's payee from its payer, one each millisecond, so that a common payee is soon busy.

@@ -39,13 +39,15 @@ fn outage(
 fn every_shard_serves_within_5_s_of_two_restarts_on_slow_disks() -> Result<(), Failure> {
     let mut seeds = 0..;
     for latency in [50, 5_000, 15_000, 40_000].map(Duration::from_micros) {
-        for (sync_ms, seconds) in [(200, 2), (500, 2), (2000, 2), (500, 20), (2000, 20)] {
-            for seed in seeds.by_ref().take(3) {
-                let outage = outage(seed, latency, sync_ms, seconds * SECOND)?;
-                let fault = format!("{sync_ms} ms syncs for {seconds} s, {latency:?} links");
-                assert!(outage < 5 * SECOND, "seed {seed}, {fault}: {outage:?}");
-            }
-        }
+        let faults = [(200, 2), (500, 2), (2000, 2), (500, 20), (2000, 20)];
+        let cases = faults.into_iter().flat_map(|fault| [fault; 3]).zip(seeds.by_ref());
+        twinrun_sim::side_by_side(cases, |((sync_ms, seconds), seed)| {
+            let outage = outage(seed, latency, sync_ms, seconds * SECOND)?;
+            let fault = format!("{sync_ms} ms syncs for {seconds} s, {latency:?} links");
+            assert!(outage < 5 * SECOND, "seed {seed}, {fault}: {outage:?}");
+            Ok(())
+        })
+        .collect::<Result<(), Failure>>()?;
     }
     Ok(())
 }

@@ -14,7 +14,7 @@ use crate::{SECOND, count, deposit};
 /// Each cut comes just after some keeper has stored a new term, so many elections come to nothing.
 #[test]
 fn power_cuts_during_elections_moves_and_splits_look_like_no_fork() -> Result<(), Failure> {
-    (0..12).try_for_each(|seed| {
+    twinrun_sim::side_by_side(0..12, |seed| {
         println!("seed {seed}");
         let (mut dice, mut plan) = (ChaCha8Rng::seed_from_u64(seed), Plan::calm(seed));
         (plan.keepers, plan.shape.shards) = (3 + seed as usize % 3, 2);
@@ -56,4 +56,5 @@ fn power_cuts_during_elections_moves_and_splits_look_like_no_fork() -> Result<()
         assert_eq!(count(&cluster, CONFLICT), 0);
         cluster.audit()
     })
+    .collect()
 }

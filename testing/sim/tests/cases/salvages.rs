@@ -265,9 +265,9 @@ fn the_feed_gives_no_commit_that_only_the_recovered_parent_has() {
 /// The child cannot compare pages that have moved to the archive.
 #[test]
 fn the_feed_gives_all_that_stands_before_a_gap_although_that_has_been_archived() {
-    for seed in 0..40 {
-        twinrun_sim::run(Plan::plain(seed).with_lost_split().with(Feature::ColdHistory)).1.unwrap();
-    }
+    let plan = |seed| Plan::plain(seed).with_lost_split().with(Feature::ColdHistory);
+    let verdicts = twinrun_sim::side_by_side(0..40, |seed| twinrun_sim::run(plan(seed)).1);
+    verdicts.enumerate().for_each(|(seed, verdict)| assert_eq!(verdict, Ok(()), "seed {seed}"));
 }
 
 /// The child remembers only the last 64 of its parent's leaders.

@@ -139,8 +139,7 @@ fn a_new_shard_outlasts_the_absence_of_its_dead_keepers_successor() -> Result<()
 #[test]
 fn a_split_outlasts_a_crash_of_all_keepers_and_an_old_or_empty_disk_at_every_step()
 -> Result<(), Failure> {
-    let mut started = BTreeSet::new();
-    for seed in 0..120 {
+    let steps = twinrun_sim::side_by_side(0..120, |seed| {
         let mut cluster = busy(seed, 3);
         cluster.run_for(SECOND);
         let keepers = cluster.keepers();
@@ -149,7 +148,7 @@ fn a_split_outlasts_a_crash_of_all_keepers_and_an_old_or_empty_disk_at_every_ste
         cluster.load(200, Duration::ZERO, SECOND / 2);
         cluster.split(ShardId(0), 1 << 15);
         cluster.run_for(SECOND / 100_000 * (seed * seed) as u32);
-        started.insert((count(&cluster, "a split's child starts") > 0, cluster.shard_count()));
+        let step = (count(&cluster, "a split's child starts") > 0, cluster.shard_count());
         keepers.iter().for_each(|keeper| cluster.cut_power(*keeper));
         if let Some(disk) = disks[seed as usize % 3].clone() {
             cluster.swap_disk(faulty, disk);
@@ -157,8 +156,10 @@ fn a_split_outlasts_a_crash_of_all_keepers_and_an_old_or_empty_disk_at_every_ste
         keepers.iter().for_each(|keeper| cluster.restart(*keeper));
         cluster.audit()?;
         assert_eq!(cluster.shard_count(), 3, "seed {seed}");
-    }
-    assert_eq!(started, [(false, 2), (true, 2), (true, 3)].into());
+        Ok(step)
+    });
+    let steps = steps.collect::<Result<BTreeSet<_>, Failure>>()?;
+    assert_eq!(steps, [(false, 2), (true, 2), (true, 3)].into());
     Ok(())
 }
 
@@ -205,11 +206,12 @@ fn a_cluster_that_is_restored_in_the_middle_of_a_split_finishes_it() -> Result<(
 
 #[test]
 fn after_a_recovery_that_lost_commits_every_200_is_credited() -> Result<(), Failure> {
-    (0..2 * SEEDS).try_for_each(|seed| {
+    twinrun_sim::side_by_side(0..2 * SEEDS, |seed| {
         let mut plan = Plan::plain(seed);
         (plan.loses_commits, plan.troubles) = (true, vec![Trouble::KeeperCrash, Trouble::Split]);
         twinrun_sim::run(plan).1
     })
+    .collect()
 }
 
 #[test]
@@ -353,8 +355,7 @@ fn a_keeper_that_restarts_is_ready_after_a_split_without_a_dead_one() {
 #[test]
 fn a_split_is_cancelled_at_any_step_before_its_charter_and_another_shard_takes_the_childs_number()
 -> Result<(), Failure> {
-    let mut cancelled = 0;
-    for seed in 0..8 * SEEDS {
+    let cancelled = twinrun_sim::side_by_side(0..8 * SEEDS, |seed| {
         let mut cluster = busy(seed, 3);
         cluster.load(300, Duration::ZERO, SECOND / 2);
         cluster.await_calls();
@@ -365,12 +366,12 @@ fn a_split_is_cancelled_at_any_step_before_its_charter_and_another_shard_takes_t
         cluster.cancel_split();
         assert!(cluster.run_until(9 * SECOND, |it| !it.is_splitting()), "seed {seed}");
         let shards = cluster.shard_count();
-        cancelled += u64::from(shards == 2);
         while seed % 4 == 0 && !cluster.back_up_and_restore() {}
         cluster.split(ShardId(seed as u16 / 4 % 2), 1 << 14);
         assert!(cluster.run_until(9 * SECOND, |it| it.shard_count() == shards + 1), "seed {seed}");
-        cluster.audit()?;
-    }
+        cluster.audit().map(|()| u64::from(shards == 2))
+    });
+    let cancelled = cancelled.sum::<Result<u64, _>>()?;
     assert!((SEEDS..8 * SEEDS).contains(&cancelled), "{cancelled} were in time");
     Ok(())
 }

@@ -43,13 +43,14 @@ fn retries_that_wait_for_their_budget_outlive_their_leader() -> Result<(), Failu
 
 #[test]
 fn a_request_that_hangs_costs_the_others_tens_of_milliseconds() -> Result<(), Failure> {
-    for seed in 0..20 {
+    twinrun_sim::side_by_side(0..20, |seed| {
         let trial = Trial { round_trip_us: 200, rough: false, calls: 3000 };
         let timing = twinrun_sim::time(seed, Load::Hang, trial)?;
         assert!(timing.percentile("mix", 100) < Duration::from_millis(70), "{timing}");
         assert_eq!(timing.hung_workers, 4, "its crew and one probe");
-    }
-    Ok(())
+        Ok(())
+    })
+    .collect()
 }
 
 #[test]
