@@ -14,7 +14,8 @@ impl State for Person {
 }
 
 async fn register(cx: Context<Person>, address: String) -> Result<String> {
-    cx.state().await.address = address.clone();
+    // An index's entry has a limit, and an event may be far longer.
+    cx.state().await.address = address.chars().take(200).collect();
     cx.emit(&address);
     Ok(address)
 }

@@ -183,7 +183,7 @@ impl Replica {
             ),
             Fork::Unwitnessed(peer) => format!(
                 "its disk is from another run of the cluster, or {}'s is old: start every keeper, \
-                 or set the wrong disk aside",
+                 or set the wrong disk aside, or run `twinrun recover` if the others are lost",
                 view.name_of(peer)
             ),
         })
