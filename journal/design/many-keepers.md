@@ -56,7 +56,7 @@ At 150, the gaps took a keeper from 31,000 packets a second to 26,000, and the s
 - **No load moves to a full keeper.** A slow machine finishes less, and so looked the emptiest. Its gain was not measured alone.
 
 The house account's shard did not split at first. A shard's load had never counted the sends that it received, and its own calls were being refused, so it was the *lightest* of the 24.
-It now split in six runs of seven. The three splits that were timed took 6 to 10 s from the order to the handover. **No gain showed:** 317 and 341 before, and 277 to 338 after.
+It now split in five runs of six. The three splits that were timed took 6 to 10 s from the order to the handover. **No gain showed:** 317 and 341 before, and 277 to 338 after.
 
 ## Default settings
 
@@ -77,6 +77,17 @@ In the two worst runs of three keepers, one of them had lost over 4 cores. Their
 Calls to the house account seem to wait for seconds behind its credits. From 550 on a generator fell 3 to 30 s behind, so those runs' latencies say nothing, and less was offered than was meant. The keepers' own counts bear out the rates.
 
 With 24 keepers at 700, 13,001 payouts became `unknown`, and 8,969 were still listed at the audit, which passed. One mock served as the bank, and breakers opened 2,337 times. We did not trace why. No other run of that series had any.
+
+## Three keepers on one host
+
+The commits just before and after these changes (`e414ecf4` and `3635f756`) took turns on a fresh machine with 32 cores, with the same profile as above, 12 workers and a million accounts. They are level.
+
+| | Before | After |
+| --- | --- | --- |
+| Committed of 270, for 8 s | 181, 180, 186 | 182, 181, 189 |
+| The keepers' µs for an invocation there | 82, 79, 77 | 78, 78, 77 |
+| p50 at 150, in ms | 20, 28, 21 | 19, 32, 19 |
+| p99 at 150, most of which was the generator's own lag | 70, 352, 105 | 48, 297, 545 |
 
 ## What failed, and what was not built
 
