@@ -49,6 +49,10 @@ impl Replica {
         if self.replicator.log().last() != order.source {
             return Err(format!("the log of shard {shard} has changed since the roll call"));
         }
+        // Its denials are known only once they are applied.
+        if order.lacks_majority && self.has_entries_to_apply() {
+            return Err(format!("the log of shard {shard} is still being read, so try again"));
+        }
         tracing::warn!(%shard, "an operator forces recovery");
         self.recovered_by = token;
         self.proven_before_recovery = self.proven_without_recovery();
