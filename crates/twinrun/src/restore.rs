@@ -210,8 +210,8 @@ impl Report {
             Some([]) => "The archive lists no later one.".into(),
             Some(later) => format!(
                 "{} more were issued after {taken} and may have been sent. The restored books lack \
-                 them, except perhaps those that are marked as possible repeats. Only this command \
-                 lists them, so keep its output.",
+                 them, except perhaps those that are marked as possible repeats. A copy does not \
+                 list them again, so keep this output.",
                 later.len()
             ),
         };

@@ -14,7 +14,7 @@ fn known_issue_a_restored_spare_sends_the_payouts_of_the_work_that_it_is_later_g
     let restored_with_spare = |seed| {
         let plan = Plan::calm(seed).with(Feature::Spare).with(Feature::Coins);
         let mut cluster = Cluster::start(plan);
-        cluster.survive(Disaster::OldBackup).unwrap();
+        assert!(cluster.survive(Disaster::OldBackup).is_ok(), "the restore itself fails");
         (cluster.shard_count() == 1).then_some(cluster)
     };
     let mut cluster = (0..20).find_map(restored_with_spare).expect("a spare is left over");
