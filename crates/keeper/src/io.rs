@@ -10,7 +10,7 @@ use twinrun_proto::worker::{FromWorker, ToWorker};
 
 use crate::PeerMessage;
 use crate::asker::{Asker, ClientId};
-use crate::directory::Census;
+use crate::census::Census;
 
 /// The shell asks the [`Router`](crate::Router) which lanes get a call or a keeper's message. What a
 /// worker says goes to the lane that it answers, and the loss of a link goes to every lane.

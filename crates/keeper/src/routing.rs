@@ -6,12 +6,13 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Arc, Mutex};
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use twinrun_proto::admin::{AdminAsk, LaneAsk, RecoveryOrder};
 use twinrun_proto::client::Ask;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, NodeId, ShardId, codec};
 
+use crate::census::Room;
 use crate::peer::{Peer, PeerMessage};
 
 /// A leader does about this many times the work of a follower.
@@ -29,15 +30,6 @@ struct Placements {
     loads: Mutex<Vec<u32>>,
     count: u16,
     room: Mutex<Room>,
-}
-
-/// How many busy shards a keeper has the cores to lead.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Room {
-    /// With cores left for all the work that comes with them.
-    pub usual: usize,
-    /// With a core for each, if some of them are the halves of a hot shard.
-    pub utmost: usize,
 }
 
 impl Router {

@@ -192,7 +192,7 @@ impl<'e> Parts<'_, 'e> {
                 keys::refuse_lost_in_recovery(cx, time)?
             }
             Item::Keys(KeyStep::NoteLoss) => crate::lost_keys::note_loss(cx)?,
-            Item::Keys(KeyStep::Revoke(denials)) => crate::lost_keys::revoke(cx, denials)?,
+            Item::Keys(KeyStep::Revoke(denials)) => crate::denials::revoke(cx, denials)?,
             Item::RecallPadded { entity, padded } => {
                 ensure(cx.layout().owns(&entity), FOREIGN_QUESTION)?;
                 keys::recall_padded(cx, entity, &padded)?

@@ -14,6 +14,7 @@ mod audit;
 mod census;
 mod context;
 pub mod deletion;
+mod denials;
 pub mod directory;
 mod effects;
 pub mod entry;
@@ -64,10 +65,9 @@ pub use head::Head;
 use in_place::{Decoded, EntryRef, ItemRef};
 pub use keys::{floor_after_restore, paddings_of};
 pub use lookahead::Lookahead;
-pub use lost_keys::Denial;
 pub use names::NamesCheck;
 use output::Output;
-pub use output::{Answer, AnyStatement, AttemptResult, Lost, Note};
+pub use output::{Answer, AnyStatement, AttemptResult, Denial, Lost, Note};
 pub use sum::Sum;
 pub use tables::{
     Addressee, AwaitingStates, FoundBase, Portion, RangeFetch, Tables, WARM_KEYS, decode_state,

@@ -9,26 +9,17 @@
 //! - So is a key whose call was delegated at the loss, unless that call goes on to commit.
 //! - So is a key that was denied in the unproven end of a log, if a recovery has kept it and lost most others.
 
-use serde::{Deserialize, Serialize};
 use twinrun_proto::dated::KeyId;
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::proof::End;
 use twinrun_proto::version::Version;
-use twinrun_proto::{Entity, InvocationId, Sealed};
+use twinrun_proto::{Entity, InvocationId};
 
-use crate::context::{Context, Halt};
-use crate::keys::handler_underway;
+use crate::context::Context;
 use crate::rows::{
-    Bar, DelegationKey, KeyRow, LaterCall, LaterCallKey, LostCallKey, LostKeysKey, UndatedDoubtKey,
+    DelegationKey, LaterCall, LaterCallKey, LostCallKey, LostKeysKey, UndatedDoubtKey,
 };
 use crate::tables::Tables;
-
-/// An entry has ended this key without a commit, or has cancelled it for some handlers.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Denial {
-    pub entity: Entity,
-    pub key: KeyId,
-}
 
 impl Tables {
     /// Whether a restore has listed an effect of this key, a forced recovery has found its remains, or
@@ -97,33 +88,6 @@ pub fn note_remains(cx: &mut Context, entity: &Entity, key: KeyId) -> Result<(),
         && cx.tables.conclusion(entity, key)?.is_none_or(|it| it.end == End::Cancelled)
     {
         note_as_lost(cx, entity, key.id)?;
-    }
-    Ok(())
-}
-
-/// Ends these keys as a cancellation in doubt does.
-pub fn revoke(cx: &mut Context, denials: Sealed<Vec<Denial>>) -> Result<(), Halt> {
-    for Denial { entity, key } in denials.open().ok_or(Halt::Void("a damaged list of keys"))? {
-        // Another handler may have used a key that was cancelled for some.
-        let is_denied = match cx.tables.key_row(&entity, key)? {
-            _ if !cx.layout().owns(&entity) => false,
-            Some(KeyRow::Ended(it, ..)) => {
-                !matches!(it.end, End::Committed { .. } | End::Erased { has_committed: true })
-            }
-            Some(KeyRow::Barred(_)) => handler_underway(cx, &entity, key.id)?.is_none(),
-            None => false,
-        };
-        if is_denied {
-            let undated = KeyId { date: None, ..key };
-            let is_kept_for_good = cx.tables.may_have_key_row(undated)?;
-            // A bar that names no handler is a cancellation for all.
-            cx.tables.put_bar(
-                &entity,
-                if is_kept_for_good { undated } else { key },
-                &Bar::default(),
-            )?;
-            note_as_lost(cx, &entity, key.id)?;
-        }
     }
     Ok(())
 }

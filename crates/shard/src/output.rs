@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use twinrun_proto::admin::AdminAnswer;
+use twinrun_proto::dated::KeyId;
 use twinrun_proto::effect::{Claim, EffectKey, Token};
 use twinrun_proto::lists::Listed;
 use twinrun_proto::outcome::Refusal;
@@ -15,8 +17,15 @@ use twinrun_proto::time::Date;
 use twinrun_proto::view::View;
 use twinrun_proto::{Entity, InvocationId, Name, NodeId, Seal, ShardId, Timestamp};
 
+use crate::Tally;
 use crate::rows::{Attempt, Charter, OutstandingKey};
-use crate::{Denial, Tally};
+
+/// An entry has ended this key without a commit, or has cancelled it for some handlers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Denial {
+    pub entity: Entity,
+    pub key: KeyId,
+}
 
 /// Gathers what one entry gives rise to. A follower keeps only the seals.
 pub(crate) struct Output {

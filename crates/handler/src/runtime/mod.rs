@@ -12,6 +12,7 @@ mod effect_lookup;
 mod effect_type;
 mod ending;
 mod handler;
+mod index_entries;
 pub(crate) mod indexes;
 mod input;
 mod json_text;

@@ -6,7 +6,7 @@ use twinrun_proto::index::Index;
 use twinrun_proto::json::{self, BadJson};
 use twinrun_proto::limits::STATE_BYTES;
 
-use super::{Stored, indexes};
+use super::{Stored, index_entries};
 use crate::error::{Error, Result, panic_text};
 use crate::lossless::carried::{self, Fields};
 use crate::lossless::{self, Loss, Upgrades};
@@ -123,7 +123,7 @@ pub(crate) fn check_storable(
         lossless::check_stored(&state, &text)?;
         let carrying = with_carried_fields(of, &text, Some((schema, stored))).transpose()?;
         let text = carrying.as_deref().unwrap_or(&text);
-        indexes::derive(of, text, &mut Vec::new())?;
+        index_entries::derive(of.indexes(), text, &mut Vec::new())?;
         Ok(text.len())
     };
     let why = match bytes_to_store() {

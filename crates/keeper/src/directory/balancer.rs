@@ -10,9 +10,10 @@ use twinrun_proto::view::{Change, View};
 use twinrun_proto::{Moment, NodeId, ShardId};
 
 use super::splits::Strains;
-use super::survey::{Census, Survey, Weights};
+use super::survey::{Survey, Weights};
 use super::{Attendance, leaders, replicas, sizes};
 use crate::Tuning;
+use crate::census::Census;
 
 /// A keeper that has not reported for this long is not counted on.
 const FRESH: Duration = Duration::from_millis(2500);

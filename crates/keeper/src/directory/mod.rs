@@ -8,6 +8,5 @@ mod sizes;
 mod splits;
 mod survey;
 
-pub use self::survey::Census;
 pub use attendance::Attendance;
 pub use balancer::Balancer;

@@ -79,7 +79,7 @@ mod tests {
 
     use super::*;
     use crate::Tuning;
-    use crate::directory::Census;
+    use crate::census::Census;
 
     /// Three keepers, whose lanes are strained from a load of 100. Gives the first second with a split,
     /// and its shard.

@@ -2,30 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-use twinrun_proto::disk::Usage;
 use twinrun_proto::view::{Placement, ShardEpoch, View};
 use twinrun_proto::{NodeId, ShardId};
 
-use crate::Room;
-
-/// What a keeper says of itself, every second.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Census {
-    pub is_fit: bool,
-    /// The shards in which it votes.
-    pub voting: BTreeSet<ShardId>,
-    /// The shards that it leads, with the calls and sends that each finishes in a second.
-    pub leads: BTreeMap<ShardId, u32>,
-    /// Those of them whose lanes are nearly full, each with where it would best be split, if anywhere.
-    pub strained: BTreeMap<ShardId, Option<u16>>,
-    pub room: Room,
-    /// The keepers that those shards are moving to, and that it cannot reach.
-    pub unreachable: BTreeSet<NodeId>,
-    pub disk: Option<Usage>,
-    /// The size of each of its replicas' files.
-    pub file_bytes: BTreeMap<ShardId, u64>,
-}
+use crate::census::Census;
 
 /// A move must narrow the gap by this share of what it moves, or loads that vary would never settle.
 pub const WORTHWHILE: f64 = 0.3;

@@ -8,7 +8,8 @@ use twinrun_proto::{Moment, NodeId, ShardId};
 use super::Lane;
 use super::disk_trend::{Sample, bytes_by_part};
 use crate::asker::Asker;
-use crate::directory::{Attendance, Balancer, Census};
+use crate::census::Census;
+use crate::directory::{Attendance, Balancer};
 use crate::io::Gathering;
 use crate::replica::Replica;
 

@@ -82,7 +82,6 @@ use twinrun_shard::{Applied, Tables};
 use self::admission::Admission;
 pub use self::admission::EntityAsk;
 use self::background::Background;
-pub use self::budget::Fills;
 use self::context::Core;
 pub use self::effects::Backlog;
 use self::effects::Effects;

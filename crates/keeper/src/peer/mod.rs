@@ -20,7 +20,7 @@ use twinrun_shard::split::{ChildReport, ShedReport};
 use self::effects::EffectMessage;
 use self::replica::{Discharge, ReplicaMessage};
 use self::streams::Envelope;
-use crate::directory::Census;
+use crate::census::Census;
 use crate::view_trust::ViewSummary;
 
 /// Opaque to the shell, which only carries it.

@@ -1,5 +1,7 @@
 //! What the leaders of two shards tell each other.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use twinrun_proto::atomic::loan::{Parties, Signal};
@@ -7,13 +9,20 @@ use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Proof, Proven};
 use twinrun_proto::stream::{Batch, Receipt, Report, SendId, TrackedSend};
 use twinrun_proto::{Entity, Seal, Sealed, ShardId};
+use twinrun_shard::Addressee;
 
 use super::postings::{PostingsAnswer, PostingsQuery};
 use crate::busy_share::Pressure;
 use crate::callers::Caller;
-use crate::leader::Fills;
 
 pub type Waiters = SmallVec<[(u64, Caller); 2]>;
+
+/// A shard's heaps that have a quarter of its quota or more.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fills {
+    pub quota: u64,
+    pub bytes: BTreeMap<Addressee, u64>,
+}
 
 /// From the leader of one shard to that of another.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -41,7 +41,7 @@ use self::load::Load;
 use self::payloads::Payloads;
 pub use self::permit::{Account, Amount, Class, LARGE_BYTES, Permit, Permits};
 use self::pool::Pool;
-pub use self::quota::{Excess, Fills, Heap, Quota, Turn, Urgency};
+pub use self::quota::{Excess, Heap, Quota, Turn, Urgency};
 use self::receivers::FarBehind;
 pub use self::receivers::{LargeBacklogs, Receiver};
 pub use self::shortage::Shortage;

@@ -10,7 +10,6 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::Damaged;
 use twinrun_proto::outcome::{Ending, Outcome};
 use twinrun_proto::{Moment, ShardId, codec};
@@ -18,6 +17,7 @@ use twinrun_shard::{Addressee, Tables, stored_bytes};
 
 use crate::env::Env;
 use crate::leader::timing::FILLS_HOLD_FOR;
+use crate::peer::streams::Fills;
 
 /// How many rows a new leader counts in one flush, so that a backlog cannot stall its lane.
 const COUNTED_AT_A_TIME: usize = 4096;
@@ -40,13 +40,6 @@ pub enum Urgency {
 pub struct Heap {
     pub shard: ShardId,
     pub addressee: Addressee,
-}
-
-/// A shard's heaps that have a quarter of its quota or more.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Fills {
-    quota: u64,
-    bytes: BTreeMap<Addressee, u64>,
 }
 
 /// A turn that an agreed outcome would end.

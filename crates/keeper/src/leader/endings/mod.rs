@@ -15,9 +15,10 @@ use twinrun_proto::evidence::Disagreement;
 use twinrun_proto::fault::FaultKind;
 use twinrun_proto::incident::Incident;
 use twinrun_proto::outcome::{AttemptId, Ending, Outcome};
+use twinrun_proto::stream::SendId;
 use twinrun_proto::time::WitnessedTime;
 use twinrun_proto::version::Version;
-use twinrun_proto::{Name, codec, limits};
+use twinrun_proto::{Moment, Name, ShardId, codec, limits};
 use twinrun_scheduler::{
     Agreed, Attestors, Crew, Ended, PreludeEnd, Retry, RunEnded, Scheduler, Stop, Ticket, TrialSide,
 };
@@ -26,7 +27,6 @@ use twinrun_shard::rows::PutOff;
 
 use self::quota::OVER_QUOTA;
 use self::shared::NO_SHARED_ROOM;
-use self::waits::Guessed;
 pub use self::waits::Waits;
 use super::budget::{Amount, Budget, Class};
 use super::fences::{FENCED, Fences};
@@ -49,6 +49,15 @@ pub struct Endings<'a, G> {
     pub fences: &'a Fences,
     pub proposal: &'a mut Proposal,
     pub out: &'a mut Out,
+}
+
+/// Knows which sends are still guesses.
+pub trait Guessed {
+    /// When the proof of this send will be late. `None` if it is not a guess.
+    fn deadline(&self, send: SendId) -> Option<Moment>;
+
+    /// Withdraws all of a sender's guesses.
+    fn withdraw(&mut self, now: Moment, from: ShardId, queues: &mut Queues);
 }
 
 impl<G: Guessed> Endings<'_, G> {

@@ -6,21 +6,13 @@ use twinrun_proto::stream::SendId;
 use twinrun_proto::{Entity, Moment, ShardId};
 use twinrun_scheduler::Retry;
 
+use super::Guessed;
 use super::quota::AwaitingQuota;
 use crate::leader::budget::{Amount, Budget, Lines, Permit};
 use crate::leader::queues::{Queues, RunId};
 use crate::leader::sends::Inbox;
 use crate::leader::sharing::AwaitingShared;
 use crate::leader::until_proven::UntilProven;
-
-/// Knows which sends are still guesses.
-pub trait Guessed {
-    /// When the proof of this send will be late. `None` if it is not a guess.
-    fn deadline(&self, send: SendId) -> Option<Moment>;
-
-    /// Withdraws all of a sender's guesses.
-    fn withdraw(&mut self, now: Moment, from: ShardId, queues: &mut Queues);
-}
 
 impl Guessed for Inbox {
     fn deadline(&self, send: SendId) -> Option<Moment> {
