@@ -19,7 +19,6 @@ A study with a prototype compared four designs. Its figures are microseconds for
 - **Rust never releases a value.** A handle borrows its session, and the rewind frees everything. We thought of handles that free themselves. Dropping one while another session has the heap must then either swap heaps or skip the release, and skipping makes reference counts, and so `WeakRef` and the memory limit, differ between copies.
 - **Code that copies run unequally often gets a session of its own:** `judge`, the reading of shared data, and the check of a sample. Only a handler's own state is read in its session, which saves a rewind and a parse.
 - **`cx.state()` is always answered after the promise jobs have run,** even if the turn is at hand. Otherwise a prelude and its replay could order their promises differently.
-- **A value is checked by encoding it before and after the schema.** The prototype also decoded it. That is needless once transforms are refused, and the encoder knows where the `bigint`s are.
 - **A page is copied at its first write,** and not when the snapshot is taken. Of about 800 pages, a deposit writes 85.
 - **The time zone is fixed by defining `localtime_r`.** Setting `TZ` is unsound once a program has threads, and a user's own worker may have some.
 - **The package is written out by the program.** Nothing is published, and a script and its host cannot then differ unnoticed. The package is TypeScript source, as building Twinrun must not need Node.
@@ -30,6 +29,9 @@ A study with a prototype compared four designs. Its figures are microseconds for
 - **`new Promise` catches QuickJS's uncatchable error.** `for (;;) new Promise(() => { for (;;); })` ran for ever. A stopped session now has a stack limit of one byte, so no function can be entered.
 - **The test kit rounded integers of over 64 bits,** as it held results and events as `serde_json::Value`. The decoder refused them, so no test passed wrongly. The kit now keeps their texts too.
 - **A loop of slow built-in functions is not stopped,** as with `indexOf` on a list of 100,000. QuickJS polls after 10,000 steps, whatever they cost. A limit on time would end copies at different places, and earn sound machines strikes. A limit of 1 GiB allocated stops the loops that allocate, and the hang limit has the rest.
+- **Checking a value without decoding its text.** We encoded it before and after the schema, and thought the prototype's decoding needless. An independent tester (a model) committed a `bigint` of 70 bits under `z.unknown()`, which the decoder refuses, and the entity was then unreadable. One more rule in the encoder would have cured that case, but not a refinement that depends on the order of keys. A write now reads its own text as the next invocation will.
+- **Letting a handler return before its reads had ended,** as Rust drops them. A promise is eager, so a forgotten `await` on a helper that first read shared data lost the helper's debit, and the credit committed. Now every pending call fails the handler. We could have run them to their end instead, but then the calls that a failed `Promise.all` leaves behind would commit. A timeout gives up only the promise that it was handed, as the engine cannot tell which calls stand behind another.
+- **Some writes never reached the encoder.** The setter of `__proto__` swallowed them, so it is removed. An array's other keys and an object's symbols were not visited, and are now refused.
 
 ## Figures
 

@@ -41,31 +41,32 @@ impl Form {
     }
 
     pub fn read_whole<'s>(&self, session: &'s Session, stored: &[u8]) -> Result<Whole<'s>, Loss> {
-        let value = self.read(session, stored)?;
-        let text = self.text_of(value)?;
-        self.check_keeps(stored, Whole { value, text })
-    }
-
-    /// Fails unless a later invocation would read all of this value back.
-    pub fn write(&self, value: Value) -> Result<JsonText, Loss> {
-        let (given, value) = (self.text_of(value)?, self.parse(value)?);
-        Ok(self.check_keeps(&given, Whole { value, text: self.text_of(value)? })?.into_json())
-    }
-
-    /// A schema does not check its own defaults, so a text that has gained some is read once more.
-    fn check_keeps<'s>(&self, given: &[u8], read: Whole<'s>) -> Result<Whole<'s>, Loss> {
-        if given != read.text {
-            check_containment(given, &read.text)?;
-            check_containment(&read.text, &self.text_of(self.parse(read.value)?)?)?;
+        let read = self.read_keeping(session, stored)?;
+        if read.text == stored {
+            return Ok(read);
         }
-        Ok(read)
+        // A schema does not check its own defaults, and two fields may have been given one object.
+        Ok(Whole { value: self.read_keeping(session, &read.text)?.value, ..read })
+    }
+
+    /// Fails unless a later invocation would read all of this value back, and so reads it as that would.
+    pub fn write(&self, value: Value) -> Result<JsonText, Loss> {
+        self.read_whole(value.session, &self.text_of(value)?).map(Whole::into_json)
+    }
+
+    fn read_keeping<'s>(&self, session: &'s Session, given: &[u8]) -> Result<Whole<'s>, Loss> {
+        let value = self.read(session, given)?;
+        let text = self.text_of(value)?;
+        check_containment(given, &text)?;
+        Ok(Whole { value, text })
     }
 
     fn text_of(&self, value: Value) -> Result<Vec<u8>, Loss> {
         encode(value, Purpose::Storing(&self.shape)).map_err(Loss::new)
     }
 
-    fn parse<'s>(&self, value: Value<'s>) -> Result<Value<'s>, Loss> {
+    /// The schema may leave some of the value out.
+    pub fn parse<'s>(&self, value: Value<'s>) -> Result<Value<'s>, Loss> {
         self.parse.compute(&[value]).map_err(|thrown| Loss::new(explain(thrown)))
     }
 }

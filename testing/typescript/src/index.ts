@@ -1,3 +1,4 @@
 import './features';
 import './probes';
+import './slips';
 import './stored';

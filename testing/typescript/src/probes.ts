@@ -51,7 +51,9 @@ export const sound = {
   race: on('race', async (cx) => {
     const order: number[] = [];
     await Promise.all([3, 1, 2].map((ms, at) => cx.sleep(ms).then(() => order.push(at, ++counter))));
-    return [order, await Promise.race([cx.sleep(2).then(() => 'a'), cx.sleep(2).then(() => 'b')])];
+    const racers = [cx.sleep(2).then(() => 'a'), cx.sleep(2).then(() => 'b')];
+    const [winner] = await Promise.all([Promise.race(racers), ...racers]);
+    return [order, winner];
   }),
 };
 

@@ -109,13 +109,16 @@ export class ReadingContext<E extends EntityType, State = Frozen<StateOf<E>>> {
     return host.sleep(time);
   }
 
-  /** Rejects with `Unavailable` unless the promise is settled in time. An inline effect keeps its own timeout. */
+  /**
+   * Rejects with `Unavailable` unless the promise is settled in time. An inline effect keeps its own timeout.
+   * That gives up the promise of a `lookup`, `shared` or `sleep`. Any other goes on, and must end before the handler.
+   */
   async timeout<T>(time: number, promise: Promise<T>): Promise<T> {
     const sleep = host.timeOut(time);
     try {
       return await Promise.race([promise, sleep.then(() => Promise.reject(new Unavailable(`timed out after ${time} ms`)))]);
     } finally {
-      host.withdraw(sleep);
+      host.withdraw(sleep, promise);
     }
   }
 }

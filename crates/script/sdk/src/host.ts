@@ -49,4 +49,4 @@ export const nextEffectId = op<() => string>('nextEffectId');
 export const settle = op<(effect: string, performed: boolean) => void>('settle');
 export const sleep = op<(time: number) => Promise<void>>('sleep');
 export const timeOut = op<(time: number) => Promise<void>>('timeOut');
-export const withdraw = op<(call: Promise<unknown>) => void>('withdraw');
+export const withdraw = op<(sleep: Promise<void>, timed: Promise<unknown>) => void>('withdraw');

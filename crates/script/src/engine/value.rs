@@ -195,19 +195,28 @@ impl<'s> Value<'s> {
         Ok(length as u32)
     }
 
-    /// Visits an object's own enumerable properties, in its order.
+    /// Visits an object's own enumerable properties, in its order. A key is a string or a symbol.
     pub fn each_property<E: From<Thrown<'s>>>(
         self,
+        visit: impl FnMut(Self, Self) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.each_property_from(0, visit)
+    }
+
+    /// The same, without the first few. An array's items come before its other properties.
+    pub fn each_property_from<E: From<Thrown<'s>>>(
+        self,
+        first: u32,
         mut visit: impl FnMut(Self, Self) -> Result<(), E>,
     ) -> Result<(), E> {
         let (session, mut keys, mut count) = (self.session, ptr::null_mut(), 0);
-        let flags = (JS_GPN_STRING_MASK | JS_GPN_ENUM_ONLY) as _;
+        let flags = (JS_GPN_STRING_MASK | JS_GPN_SYMBOL_MASK | JS_GPN_ENUM_ONLY) as _;
         session.run_for_status(|it| unsafe {
             JS_GetOwnPropertyNames(it, &mut keys, &mut count, self.raw, flags)
         })?;
-        for index in 0..count as usize {
+        for index in first as usize..count as usize {
             let atom = || unsafe { (*keys.add(index)).atom };
-            let key = session.run(None, |it| unsafe { JS_AtomToString(it, atom()) })?;
+            let key = session.run(None, |it| unsafe { JS_AtomToValue(it, atom()) })?;
             visit(key, session.run(None, |it| unsafe { JS_GetProperty(it, self.raw, atom()) })?)?;
         }
         unsafe { JS_FreePropertyEnum(session.context(), keys, count) };

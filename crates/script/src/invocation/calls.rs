@@ -66,11 +66,11 @@ impl Host for Invocation<'_> {
                     }
                     held.bounce(setting.own_name(bounce, Invoker::Bounce)?);
                 }
-                if let Some(delay) = fifth.defined() {
-                    held.delay(duration(delay)?);
-                }
-                if let Some(time) = sixth.defined() {
-                    held.delay_until(timestamp(time)?);
+                match (fifth.defined(), sixth.defined()) {
+                    (None, None) => {}
+                    (Some(delay), None) => held.delay(duration(delay)?),
+                    (None, Some(time)) => held.delay_until(timestamp(time)?),
+                    _ => return Err("a send has both `after` and `at`".into()),
                 }
             }
             Op::Post => {
@@ -127,7 +127,7 @@ impl Host for Invocation<'_> {
             },
             Op::Sleep => return self.sleep(runtime.sleep(duration(first)?)),
             Op::TimeOut => return self.sleep(runtime.time_out(duration(first)?)),
-            Op::Withdraw => self.withdraw(first),
+            Op::Withdraw => self.withdraw(first, second),
             _ => return utilities::answer(arguments),
         }
         Ok(session.undefined())

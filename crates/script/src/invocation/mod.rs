@@ -152,6 +152,12 @@ impl<'a> Invocation<'a> {
             let reason = Thrown::Value(reason).describe();
             return Err(format!("nothing awaited a promise that failed: {reason}"));
         }
+        let result = match &of.handler().result {
+            None => result,
+            Some(form) => form
+                .parse(result)
+                .map_err(|it| format!("the result does not fit its schema: {it}"))?,
+        };
         let result = show(result).map_err(|why| format!("cannot encode the result: {why}"))?;
         if let Some(state) = self.state.get() {
             let written = of.state.entity().state.write(state);

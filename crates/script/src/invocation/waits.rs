@@ -21,8 +21,16 @@ use crate::state::ScriptState;
 pub struct Wait<'a> {
     promise: Promise<'a>,
     answer: LocalBoxFuture<'a, Result<Answer<'a>, String>>,
-    /// What to call it, if the handler must not return before it has ended.
-    needed_as: Option<&'static str>,
+    call: Call,
+    is_given_up: bool,
+}
+
+/// With its name in `cx`.
+#[derive(Clone, Copy)]
+enum Call {
+    /// It changes nothing, so a timeout may give it up.
+    Read(&'static str),
+    Write(&'static str),
 }
 
 enum Answer<'a> {
@@ -67,40 +75,51 @@ impl<'a> Invocation<'a> {
         Poll::Ready(Ok(()))
     }
 
-    /// A promise is eager, so its author would take such a call to have been made.
+    /// Any code may still wait behind a call, such as a debit or a decline, and the rest must not commit without it.
     pub(super) fn check_awaited(&self) -> Result<(), String> {
-        match self.waits.borrow().iter().find_map(|it| it.needed_as) {
-            Some(call) => Err(format!("the handler returned without awaiting {call}")),
+        match self.waits.borrow().iter().find(|it| !it.is_given_up).map(|it| it.call) {
+            Some(Call::Write(name)) => {
+                Err(format!("the handler returned without awaiting cx.{name}()"))
+            }
+            Some(Call::Read(name)) => Err(format!(
+                "the handler returned without awaiting cx.{name}(); await it, or pass that very promise to cx.timeout"
+            )),
             None => Ok(()),
         }
     }
 
-    pub(super) fn withdraw(&self, promise: Value) {
-        self.waits.borrow_mut().retain(|it| !it.promise.promise.is(promise));
+    /// Ends a timeout. Only a call's own promise is given up, as nothing tells which calls are behind another.
+    pub(super) fn withdraw(&self, sleep: Value, timed: Value) {
+        let mut waits = self.waits.borrow_mut();
+        waits.retain(|it| !it.promise.promise.is(sleep));
+        for wait in waits.iter_mut().filter(|it| it.promise.promise.is(timed)) {
+            wait.is_given_up = matches!(wait.call, Call::Read(_));
+        }
     }
 
     fn wait(
         &self,
-        needed_as: Option<&'static str>,
+        call: Call,
         answer: impl Future<Output = Result<Answer<'a>, String>> + 'a,
     ) -> Result<Value<'a>, String> {
         let promise = self.setting.session.promise()?;
         let given = promise.promise;
-        self.waits.borrow_mut().push(Wait { promise, answer: answer.boxed_local(), needed_as });
+        let answer = answer.boxed_local();
+        self.waits.borrow_mut().push(Wait { promise, answer, call, is_given_up: false });
         Ok(given)
     }
 
     pub(super) fn take_state(&self) -> Result<Value<'a>, String> {
         let Setting { of, runtime, session, slot } = self.setting;
         self.wait(
-            Some("cx.state()"),
+            Call::Write("state"),
             of.state.take(runtime, slot, session).map(|it| it.map(Answer::State)),
         )
     }
 
     pub(super) fn read_shared(&self, of: ScriptState, key: String) -> Result<Value<'a>, String> {
         let Setting { runtime, session, .. } = self.setting;
-        self.wait(None, async move {
+        self.wait(Call::Read("shared"), async move {
             let state = of.value_of(session, &*runtime.shared(&of, &key).await)?;
             Ok(Answer::Value(Export::Freeze.call(session, &[state])?))
         })
@@ -108,7 +127,7 @@ impl<'a> Invocation<'a> {
 
     pub(super) fn sleep(&self, sleep: impl Future<Output = ()> + 'a) -> Result<Value<'a>, String> {
         let nothing = self.setting.session.undefined();
-        self.wait(None, sleep.map(move |()| Ok(Answer::Value(nothing))))
+        self.wait(Call::Read("sleep"), sleep.map(move |()| Ok(Answer::Value(nothing))))
     }
 
     pub(super) fn call(
@@ -121,7 +140,7 @@ impl<'a> Invocation<'a> {
         let (receiver, name) =
             (self.setting.receiver(to, key), self.setting.name(to, Invoker::Send));
         self.wait(
-            Some("cx.call()"),
+            Call::Write("call"),
             runtime.call(receiver, name, input).map(move |called| {
                 Ok(match (called, &to.result) {
                     (Err(declined), _) => Answer::Declined(declined.reason),
@@ -155,7 +174,7 @@ impl<'a> Invocation<'a> {
             Err(stopped) => Ok(Err(stopped.describe())),
         };
         self.wait(
-            None,
+            Call::Read("lookup"),
             runtime.lookup(&of.service, timeout, request, interpret).map(|it| match it {
                 Ok(value) => value.map(Answer::Value),
                 Err(why) => Ok(Answer::Unavailable(why.to_string())),
@@ -178,7 +197,7 @@ impl<'a> Invocation<'a> {
             ]
         });
         self.wait(
-            Some("cx.effectNow()"),
+            Call::Write("effectNow"),
             judged.map(move |it| of.outcome(session, &it).map(Answer::Value)),
         )
     }

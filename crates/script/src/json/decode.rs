@@ -111,6 +111,9 @@ impl<'de, 's> Visitor<'de> for Place<'s, '_> {
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Value<'s>, A::Error> {
         let object = made(self.session.object())?;
         while let Some(key) = entries.next_key::<Name>()? {
+            if self.shape.rest.is_some() && &*key == "__proto__" {
+                return Err(de::Error::custom("a record would drop the key `__proto__`"));
+            }
             let value = entries.next_value_seed(self.inner(self.shape.field(&key))?)?;
             made(object.set(&key, value))?;
         }

@@ -60,6 +60,10 @@ impl From<Thrown<'_>> for Refusal {
     }
 }
 
+fn text_key(key: Value) -> Result<Value, Refusal> {
+    (key.kind() == Kind::String).then_some(key).ok_or_else(|| Refusal::new("has a symbol as a key"))
+}
+
 impl Writer<'_> {
     fn write(&mut self, value: Value, shape: &Shape, depth: usize) -> Result<(), Refusal> {
         // One object may be reached by many paths, so a small value can have a vast text.
@@ -139,13 +143,17 @@ impl Writer<'_> {
 
     fn array(&mut self, array: Value, shape: &Shape, depth: usize) -> Result<(), Refusal> {
         self.out.push(b'[');
-        for index in 0..array.length()? {
+        let length = array.length()?;
+        for index in 0..length {
             self.out.extend((index > 0).then_some(b','));
             self.write(array.at(index)?, shape.item(index), depth)
                 .map_err(|it| it.inside(format_args!("[{index}]")))?;
         }
         self.out.push(b']');
-        Ok(())
+        array.each_property_from(length, |key, _| {
+            let key = text_key(key)?.to_text()?;
+            Err(Refusal::new(format!("is an array, and has the key {key:?}, which is no index")))
+        })
     }
 
     fn object(&mut self, object: Value, shape: &Shape, depth: usize) -> Result<(), Refusal> {
@@ -155,7 +163,7 @@ impl Writer<'_> {
             let Some(value) = value.defined() else { return Ok(()) };
             self.out.extend(last.is_some().then_some(b','));
             let start = self.out.len() + 1;
-            self.string(key)?;
+            self.string(text_key(key)?)?;
             let key = start..self.out.len() - 1;
             // An escape sorts otherwise than its character, so such keys are left to `canonicalize`.
             let is_next = |last: Range<usize>| self.out[last] < self.out[key.clone()];

@@ -29,3 +29,20 @@ Object.assign(globalThis, web, bar(['fetch', 'WebSocket', 'XMLHttpRequest'], OUT
   performance: { now: barred('performance.now', 'cx.now') },
 });
 for (const name of ['Atomics', 'SharedArrayBuffer']) Reflect.deleteProperty(globalThis, name);
+// Its setter would swallow `record[key] = value` for that one key.
+Reflect.deleteProperty(Object.prototype, '__proto__');
+
+/** The engine's method would ignore a locale and its options, such as a time zone. They are its arguments from `first` on. */
+function barLocales(prototype: object, name: string, first = 0): void {
+  const method = Reflect.get(prototype, name) as (...parts: unknown[]) => unknown;
+  function value(this: unknown, ...parts: unknown[]) {
+    if (parts.slice(first).some((it) => it !== undefined)) host.fail(`${name} takes no locale or options, as there is no Intl`);
+    return Reflect.apply(method, this, parts);
+  }
+  Object.defineProperty(prototype, name, { value, writable: true, configurable: true });
+}
+
+for (const { prototype } of [Array, BigInt, MachineDate, Number]) barLocales(prototype, 'toLocaleString');
+for (const name of ['toLocaleDateString', 'toLocaleTimeString']) barLocales(MachineDate.prototype, name);
+for (const name of ['toLocaleLowerCase', 'toLocaleUpperCase']) barLocales(String.prototype, name);
+barLocales(String.prototype, 'localeCompare', 1);
