@@ -28,15 +28,34 @@ at the least. Timers that are due then stay on the disk for as long as a handler
 | Fault | Fix |
 | --- | --- |
 | A handler that doubled through an atomic call on three shards grew by 330 sends a second. A full shard told only those that had sent to it, and the shard that decided the call never had. | It tells all. |
-| With a quota of 16 sends, 2 of the first 300 seeds did not finish. In both, `forward` had filled the quota with a tree that branches within that handler. | That is the stated limit, so the simulated operator now raises the quota at the end of a run. Reading those seeds led to the next two rows. |
+| With a quota of 16 sends, 2 of the first 300 seeds did not finish. In both, `forward` had filled the quota. | It was taken for a tree that branches, which `forward` never does, and the simulated operator raised the quota before every audit. That hid the two deadlocks below. Reading those seeds led to the next two rows. |
 | A send that moved on to its own handler in another shard, and also paid, counted as adding to that handler. Two full shards would wait for each other. | A handler's heaps hold up its own turn only if that makes more for it than it ends. |
 | An outcome waited behind its entity's held sends to itself. | Bounces and outcomes pass those, as they have no order to keep. |
 | Once outcomes could pass, a handler that issued two effects whose outcomes sent to it again grew for ever. Its own turns added only to the service, which drained, and the outcomes' turns stored no more than they ended. The blocked outcomes had stopped it by chance. | A turn that only passes its work on waits too, at twice the quota. |
+
+## Two deadlocks with no cycle
+
+**A held send kept its own heap full.** An independent tester (a model) found it. One entity sends another an `a` and then many `b`s, and `a` sends two `b`s. Once the `b`s fill
+their heap, `a` waits for them, and they wait behind `a`. Two such routes can also block each other. Three directed cases stopped before the fix, and run whole with it.
+
+When a heap has made no room for 200 ms, the leader searches behind the sends that wait for it. If one holds up sends of another handler whose heap is full, its route may fill twice
+the quota, for as long as that heap stays full. Only the first option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Such a route may fill twice the quota | Chosen. The bound needs no memory of the past, so a new leader lets no more through. Two handlers that double on one route now stop after 4,855 executions and not 1,237, with a quota of 512 sends. |
+| Never hold a send on a heap that has sends behind it | A cycle on one route always has such sends, so it would never stop. It also misses two routes that block each other. |
+| The same, unless the handlers were seen to form a cycle | It would cure every finite case without one. But each new leader would let a lap through, and each missed edge would be unbounded, as with the brake. |
+| Let later sends pass the held one | It breaks the promised order. |
+
+**Settled effects filled their service's heap.** The row of an effect that an operator has settled stays, and it was counted, so the heap never drained. With the simulated
+operator's raise taken out, 8 of 60 seeds with a quota of 16 sends did not finish. Settled rows no longer count.
 
 ## What is left
 
 - A tree of sends that branches within one handler stops at half the quota even if it would end. Raising the quota lets it go on.
 - So can a batch of over twice the quota whose work comes back to its own handler.
+- So does a route whose sends put over twice the quota behind themselves, as no order of running them stores less.
 - A handler that sets distant timers without end fills the disk and not the memory, so nothing stops it but the alert on disks.
 - A heap can pass its mark by the turns of one round trip, and by 50 ms of them in other shards.
 - The cost to the main job was not measured. A leader decodes the head of each batch twice more, and no replica counts offspring.

@@ -109,6 +109,7 @@ impl Cluster {
             // A round takes long if the operator's questions go to a shard that has stopped.
             if self.world.now >= began + NOTICE_STOP_AFTER {
                 self.follow_runbook_for_empty_thirds();
+                self.follow_runbook_for_the_quota();
             }
             self.follow_runbook_after_recovery();
             self.follow_runbook_for_stranded_handlers();

@@ -123,6 +123,11 @@ impl Cluster {
         self.ask_family(PATIENT, effect.key.shard, ask);
     }
 
+    /// Makes an effect that waits to be sent unknown.
+    pub fn withhold_effect(&mut self, key: EffectKey) -> Option<AdminAnswer> {
+        self.ask_family(PATIENT, key.shard, ShardAsk::Withhold(key))
+    }
+
     pub fn intervene(&mut self, id: SendId, action: SendAction) -> Option<AdminAnswer> {
         let (by, note) = Default::default();
         let order = Sealed::new(Intervention { id, action, by, note });

@@ -175,10 +175,6 @@ impl Cluster {
 
     /// Resumes what the operator has left paused, by its own record and not by the cluster's.
     pub(crate) fn end_pauses(&mut self) {
-        // A tree of sends that outgrows the quota waits for a larger one, even if it would end.
-        if !self.plan.send_quota.is_default() {
-            self.order(Change::SetSendQuota(Default::default()));
-        }
         let changes = self.orders.latest.values().map(|command| command.change.clone());
         for change in changes.collect::<Vec<_>>() {
             match change {

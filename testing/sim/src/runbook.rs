@@ -54,6 +54,20 @@ impl Cluster {
         }
     }
 
+    /// Raises a tiny quota once the status names the handler to which the coins keep coming back. Such
+    /// work can stop although it would end.
+    pub(crate) fn follow_runbook_for_the_quota(&mut self) {
+        if self.plan.send_quota.is_default() || self.newest_view().added.send_quota.is_default() {
+            return;
+        }
+        let shards = self.lane_statuses().into_iter().flat_map(|lane| lane.shards);
+        let named: Vec<_> = shards.flat_map(|shard| shard.over_quota).collect();
+        if named.iter().any(|name| name == "pouch/forward") {
+            tracing::info!("an operator raises the quota");
+            self.order(Change::SetSendQuota(Default::default()));
+        }
+    }
+
     /// Discards each outcome handler and repair that corrupt workers have made diverge after an inline
     /// effect of its own, as it can never run again.
     pub(crate) fn follow_runbook_for_stranded_handlers(&mut self) {

@@ -44,6 +44,8 @@ pub const SLOW_RUN: Duration = ms(2000);
 pub const REST_FOR_EACH_SEARCHED: Duration = Duration::from_micros(1);
 /// How often a leader looks whether the sends that the quota has stopped may run again.
 pub const REVIEW_QUOTA_EVERY: Duration = ms(20);
+/// Once a full heap has made no room for so long, a leader looks for held sends that keep it from draining.
+pub const QUOTA_STUCK_AFTER: Duration = ms(200);
 /// A shard's word on how full it is outlasts its failover. It repeats it in each [`LOAD_WINDOW`].
 pub const FILLS_HOLD_FOR: Duration = ms(2000);
 /// The pause before a suspended invocation that asked to be tried again is run. It holds its entity

@@ -38,6 +38,12 @@ impl Addressee {
     pub fn handler(of: &Entity, handler: &str) -> Self {
         Self::Handler([of.kind(), "/", handler].into_iter().collect())
     }
+
+    /// Its name, if it is a handler of this entity's type.
+    pub fn handler_of(&self, entity: &Entity) -> Option<&str> {
+        let Self::Handler(name) = self else { return None };
+        name.strip_prefix(entity.kind())?.strip_prefix('/')
+    }
 }
 
 impl fmt::Display for Addressee {
@@ -104,7 +110,7 @@ impl StoredSends {
         Ok(())
     }
 
-    /// `None` for a row of the other half of a split.
+    /// `None` for a settled effect, and for a row of the other half of a split.
     fn weigh(&self, prefix: u8, row: &[u8]) -> Result<Option<(Addressee, u64)>, Damaged> {
         let (owner, addressee, body) = match prefix {
             QueuedKey::PREFIX => {
@@ -116,7 +122,11 @@ impl StoredSends {
                 (from, Addressee::handler(&send.to, &send.handler), send.body.len())
             }
             EffectKey::PREFIX => {
-                let EffectRow { entity, effect, .. } = decode(row)?;
+                let EffectRow { entity, effect, stage, .. } = decode(row)?;
+                // It waits for no service, and is only kept as a record. Its heap would not drain.
+                if stage.settlement().is_some() {
+                    return Ok(None);
+                }
                 (
                     entity,
                     Addressee::Service(effect.service),

@@ -57,6 +57,10 @@ pub(super) fn register(app: App) -> App {
         .public("settle_all", settle_all)
         .internal("settle", settle)
         .outcome("report_back", report_back)
+        .public("line_up_soon", line_up_soon)
+        .internal("line_up", line_up)
+        .internal("pour_on", pour_on)
+        .internal("fill_up", fill_up)
         .public("serve", serve)
         .internal("volley", volley)
         .public("fill_late_and_empty", fill_late_and_empty)
@@ -212,6 +216,37 @@ async fn branch(cx: Context<Sack>, (number, depth): (u32, u32)) -> Result<()> {
     for next in [2 * number % 1009, (2 * number + 1) % 1009].into_iter().filter(|_| depth > 0) {
         cx.send(&next.to_string(), branch, (next, depth - 1));
     }
+    Ok(())
+}
+
+/// No caller waits for that line, so it is held at half the quota.
+async fn line_up_soon(cx: Context<Sack>, sends: Vec<(String, usize)>) -> Result<()> {
+    cx.send(cx.key(), line_up, sends);
+    Ok(())
+}
+
+/// Sends its own sack so many of each of these, in this order. None of them leads to a cycle.
+async fn line_up(cx: Context<Sack>, sends: Vec<(String, usize)>) -> Result<()> {
+    for name in sends.iter().flat_map(|(name, count)| std::iter::repeat_n(name, *count)) {
+        match name.as_str() {
+            "pour" => _ = cx.send(cx.key(), pour, String::new()),
+            "fill" => _ = cx.send(cx.key(), fill, 0),
+            "pour_on" => _ = cx.send(cx.key(), pour_on, 2),
+            "pour_on_tenfold" => _ = cx.send(cx.key(), pour_on, 10),
+            "fill_up" => _ = cx.send(cx.key(), fill_up, ()),
+            _ => return Err(twinrun_handler::Error::decline("no such send")),
+        }
+    }
+    Ok(())
+}
+
+async fn pour_on(cx: Context<Sack>, times: usize) -> Result<()> {
+    (0..times).for_each(|_| _ = cx.send(cx.key(), pour, String::new()));
+    Ok(())
+}
+
+async fn fill_up(cx: Context<Sack>, (): ()) -> Result<()> {
+    (0..2).for_each(|_| _ = cx.send(cx.key(), fill, 0));
     Ok(())
 }
 

@@ -1,8 +1,11 @@
 //! The quota of stored sends: it stops whatever multiplies, and no batch.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use twinrun_check::{Answer, Operation};
+use twinrun_client::calls::Patience;
+use twinrun_proto::admin::EffectState;
 use twinrun_sim::Cluster;
 
 use crate::SECOND;
@@ -32,7 +35,7 @@ fn commits(cluster: &mut Cluster) -> u64 {
 
 /// It must stop for good, be named, and leave the shard's other work alone.
 fn expect_a_stop(cluster: &mut Cluster, culprits: &[&str]) {
-    assert!(comes_to_rest(cluster, 60), "{culprits:?}: the backlog still grows");
+    assert!(comes_to_rest(cluster, 20), "{culprits:?}: the backlog still grows");
     let before = cluster.executions();
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.executions(), before, "{culprits:?}: the backlog grows again");
@@ -62,13 +65,14 @@ fn sends_that_double_stop_at_the_quota() {
 #[test]
 fn whatever_doubles_is_stopped() {
     type Start = fn(&mut Cluster);
-    let starts: [(Start, &[&str]); 8] = [
+    let starts: [(Start, &[&str]); 9] = [
         (Cluster::spark, &["sack/double"]),
         (Cluster::spark_timers, &["sack/rearm"]),
         (|it| it.start_on_sack(0, "echo", &1), &["sack/echo"]),
         (|it| it.start_on_sack(0, "swell", &".".repeat(4096)), &["sack/swell"]),
         (|it| it.start_on_sack(0, "ping", &()), &["sack/ping", "sack/pong"]),
         (|it| it.start_on_sack(0, "post_twice", &()), &["sack/post_twice", "sack/send_back"]),
+        (|it| it.start_on_sack(0, "serve", &"s0"), &["sack/serve", "sack/volley"]),
         (|it| it.start_on_sack(0, "call_twin", &()), &["sack/call_twin"]),
         (|it| it.start_on_sack(0, "pay_twice", &()), &["sack/pay_twice", "service bank"]),
     ];
@@ -90,14 +94,26 @@ fn sends_that_double_between_two_entities_of_different_shards_are_stopped() {
     expect_a_stop(&mut cluster, &["sack/serve", "sack/volley"]);
 }
 
+/// The timers are an hour ahead, and wait on the disk if that is distant.
+fn expect_hoarding_to_stop(distant_delay: Duration) {
+    let mut cluster = funded(|plan| plan.tuning.distant_delay = distant_delay);
+    cluster.set_send_quota(QUOTA * SEND_BYTES);
+    let before = commits(&mut cluster);
+    cluster.start_on_sack(0, "hoard", &());
+    let has_stopped = comes_to_rest(&mut cluster, 5);
+    assert!(commits(&mut cluster) - before > QUOTA / 4, "too few ran");
+    assert!(has_stopped, "its timers still gather");
+}
+
 #[test]
-fn timers_that_gather_before_they_are_due_are_stopped_unless_they_wait_on_the_disk() {
-    for (distant_delay, is_stopped) in [(7200 * SECOND, true), (60 * SECOND, false)] {
-        let mut cluster = funded(|plan| plan.tuning.distant_delay = distant_delay);
-        cluster.set_send_quota(QUOTA * SEND_BYTES);
-        cluster.start_on_sack(0, "hoard", &());
-        assert_eq!(comes_to_rest(&mut cluster, 5), is_stopped);
-    }
+fn timers_that_gather_in_memory_are_stopped() {
+    expect_hoarding_to_stop(7200 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "its timers still gather")]
+fn known_issue_a_handler_that_sends_to_itself_both_at_once_and_far_ahead_is_stopped() {
+    expect_hoarding_to_stop(60 * SECOND);
 }
 
 #[test]
@@ -203,4 +219,75 @@ fn an_outcome_passes_its_entitys_sends_that_wait_for_the_quota() {
     cluster.set_bank_paused(false);
     cluster.run_for(5 * SECOND);
     assert_eq!(commits(&mut cluster), before + 1);
+}
+
+/// Their rows stay, in case the service answers after all.
+#[test]
+fn effects_that_an_operator_has_settled_fill_no_quota() {
+    let (mut cluster, payouts) = (with_quota(1), 64);
+    cluster.set_bank_paused(true);
+    cluster.run_for(SECOND);
+    cluster.start_on_sack(0, "settle_all", &(payouts / 2));
+    cluster.run_for(SECOND);
+    let effects = cluster.effects(EffectState::Pending).unwrap();
+    assert_eq!(effects.len() as u64, payouts);
+    for effect in effects {
+        cluster.withhold_effect(effect.key);
+        assert!(cluster.settle(Patience::default(), &effect, true));
+    }
+    cluster.set_bank_paused(false);
+    cluster.set_send_quota(2 * payouts * SEND_BYTES);
+    assert!(comes_to_rest(&mut cluster, 20));
+    let before = commits(&mut cluster);
+    cluster.start_on_sack(0, "settle_all", &1);
+    cluster.run_for(2 * SECOND);
+    assert!(over_quota(&mut cluster).is_empty(), "a payout waits for those that are settled");
+    assert_eq!(commits(&mut cluster) - before, 6);
+}
+
+/// Each line is that of a sack's sends to itself. All are stored before the first of them runs.
+fn expect_lines_to_run_whole(lines: &[&[(&str, u64)]], turns: u64) {
+    for shards in [1, 3] {
+        let mut cluster = with_quota(shards);
+        let pause = |cluster: &mut Cluster, is_paused| {
+            for name in ["sack/pour_on", "sack/fill_up"] {
+                cluster.set_handler_paused(name, is_paused);
+            }
+            cluster.run_for(SECOND);
+        };
+        pause(&mut cluster, true);
+        for (sack, line) in lines.iter().enumerate() {
+            assert!(cluster.is_served_on_sack(sack, "line_up_soon", line, SECOND));
+        }
+        cluster.run_for(SECOND);
+        let before = commits(&mut cluster);
+        pause(&mut cluster, false);
+        assert!(comes_to_rest(&mut cluster, 20));
+        assert!(over_quota(&mut cluster).is_empty(), "a line has stopped in {shards} shards");
+        assert_eq!(commits(&mut cluster) - before, turns);
+    }
+}
+
+#[test]
+fn a_send_does_not_wait_for_the_sends_behind_it() {
+    expect_lines_to_run_whole(&[&[("pour_on", 1), ("pour", QUOTA * 3 / 4)]], 3 + QUOTA * 3 / 4);
+}
+
+#[test]
+fn a_batch_does_not_wait_for_the_sends_that_it_puts_behind_itself() {
+    expect_lines_to_run_whole(&[&[("pour_on", QUOTA * 3 / 4)]], 3 * QUOTA * 3 / 4);
+}
+
+#[test]
+fn two_sends_do_not_wait_for_the_sends_behind_each_other() {
+    let many = QUOTA * 3 / 4;
+    let lines: [&[_]; 2] = [&[("pour_on", 1), ("fill", many)], &[("fill_up", 1), ("pour", many)]];
+    expect_lines_to_run_whole(&lines, 2 * (3 + many));
+}
+
+/// In order, it can only end by storing ten times the quota.
+#[test]
+#[should_panic(expected = "a line has stopped")]
+fn known_issue_a_batch_that_puts_over_twice_the_quota_behind_itself_runs_whole() {
+    expect_lines_to_run_whole(&[&[("pour_on_tenfold", QUOTA)]], 11 * QUOTA);
 }

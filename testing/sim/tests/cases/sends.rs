@@ -201,9 +201,9 @@ fn sends_that_double_leave_room_for_clients_and_stop_when_paused() -> Result<(),
     assert_eq!(deposit(&mut cluster, 1000), Some(1000));
     cluster.run_for(3 * SECOND);
     let elections = count(&cluster, "a leader takes office");
-    cluster.set_send_quota(16 << 20);
     let before = cluster.executions();
     cluster.spark();
+    assert_ann_is_served(&mut cluster, SECOND);
     assert_ann_is_served(&mut cluster, SECOND);
     assert!(cluster.executions() - before > 3 * 1000, "they have not multiplied");
 

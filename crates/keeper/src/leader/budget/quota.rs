@@ -5,8 +5,10 @@
 //! > A turn that stores more than it ends does not commit while one of those that it adds to is full.
 //!
 //! One that only passes its work on may fill twice the quota, and one that stores nothing always runs.
-//! So a backlog that can drain does. Batches are never refused, as two full shards would then wait for
-//! each other. A shard tells the others how full it is instead.
+//! Sends keep their order, so a held one may be what keeps a heap full. It may then fill twice the quota too.
+//!
+//! Batches are never refused, as two full shards would then wait for each other. A shard tells the others
+//! how full it is instead.
 
 use std::collections::BTreeMap;
 
@@ -31,7 +33,8 @@ pub enum Urgency {
     Background,
     /// All. It is a call, or a send that a caller waits for.
     Awaited,
-    /// Twice as much. It is a bounce, an outcome or a repair, or it stores no more than it ends.
+    /// Twice as much. It is a bounce, an outcome or a repair, it stores no more than it ends, or the
+    /// sends of a full heap wait behind it.
     Owed,
 }
 

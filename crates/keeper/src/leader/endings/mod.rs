@@ -87,7 +87,8 @@ impl<G: Guessed> Endings<'_, G> {
                 sends.into_iter().for_each(|send| self.requeue(send));
             }
         }
-        for send in self.waits.for_quota.release(now, &self.budget.quota) {
+        let (quota, shard) = (&self.budget.quota, self.proposal.shard);
+        for send in self.waits.for_quota.release(now, quota, shard, self.queues) {
             self.requeue(send);
         }
         let released = self.waits.release(now, self.guesses);

@@ -2,24 +2,44 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use twinrun_proto::Moment;
+use twinrun_proto::{Entity, Moment, ShardId};
 use twinrun_scheduler::{Agreed, Retry, Ticket};
 use twinrun_shard::Addressee;
 
 use super::{Endings, Guessed, Slot};
 use crate::leader::budget::{Class, Excess, Heap, Quota, Turn, Urgency};
-use crate::leader::timing::{BEHIND_AFTER, REVIEW_QUOTA_EVERY};
+use crate::leader::invocation::Invocation;
+use crate::leader::queues::Queues;
+use crate::leader::timing::{BEHIND_AFTER, QUOTA_STUCK_AFTER, REVIEW_QUOTA_EVERY};
 
 pub(super) const OVER_QUOTA: &str = "too many sends are stored";
 /// How many sends of one line go back to their queues at a time, which bounds how long that keeps the lane.
 const RELEASED_AT_A_TIME: usize = 4096;
+/// The same for a search behind the sends of one line. The next search goes on with the others.
+const SEARCHED_AT_A_TIME: usize = 1024;
 
 /// The sends whose turns would add to a full heap. They keep their places, and run again when it has room.
 #[derive(Default)]
 pub struct AwaitingQuota {
     /// None is empty.
     lines: BTreeMap<(Heap, Urgency), Line>,
+    /// Where a held send has kept another handler's heap from draining. While that stays full, the sends
+    /// on this route may fill twice the quota. With no mark at all, a cycle on one route would never stop.
+    in_the_way: BTreeMap<Route, Heap>,
     review_at: Moment,
+}
+
+/// The sends on it run in order.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Route {
+    to: Entity,
+    from: u32,
+}
+
+impl Route {
+    fn of(send: &Invocation) -> Option<Self> {
+        Some(Self { to: send.request.entity().clone(), from: send.sender?.entity })
+    }
 }
 
 struct Line {
@@ -28,9 +48,41 @@ struct Line {
     moved_at: Moment,
 }
 
+/// A held send behind which the sends of a full heap wait.
+struct Obstacle {
+    send: Retry,
+    route: Route,
+    heap: Heap,
+}
+
+impl Line {
+    /// Any full heap counts, and not only the one that this line waits for, as two held sends may each
+    /// be in the way of the other's.
+    fn take_obstacles(&mut self, quota: &Quota, shard: ShardId, queues: &Queues) -> Vec<Obstacle> {
+        let (mut obstacles, mut searched, mut left) = (Vec::new(), 0, self.sends.len());
+        while left > 0
+            && searched < SEARCHED_AT_A_TIME
+            && let Some((send, bytes)) = self.sends.pop_front()
+        {
+            (left, searched) = (left - 1, searched + 1);
+            let Some(slot) = queues.slot_of(&send) else { continue };
+            let full = quota.full_for(shard, Urgency::Background);
+            match queues.held_up_by(slot, full, &mut searched).zip(Route::of(&queues.open[slot])) {
+                Some((addressee, route)) => {
+                    let heap = Heap { shard, addressee: addressee.clone() };
+                    obstacles.push(Obstacle { send, route, heap });
+                }
+                None => self.sends.push_back((send, bytes)),
+            }
+        }
+        obstacles
+    }
+}
+
 impl AwaitingQuota {
     pub fn next_wake(&self) -> Moment {
-        if self.lines.is_empty() { Moment::NEVER } else { self.review_at }
+        let is_idle = self.lines.is_empty() && self.in_the_way.is_empty();
+        if is_idle { Moment::NEVER } else { self.review_at }
     }
 
     /// Those that sends wait for, and that do not drain.
@@ -39,11 +91,23 @@ impl AwaitingQuota {
         stuck.map(|((heap, _), _)| &heap.addressee)
     }
 
-    /// Only as many as there is room for, since the others would run for nothing.
-    pub(super) fn release(&mut self, now: Moment, quota: &Quota) -> Vec<Retry> {
+    fn is_in_the_way(&self, send: &Invocation) -> bool {
+        !self.in_the_way.is_empty()
+            && Route::of(send).is_some_and(|route| self.in_the_way.contains_key(&route))
+    }
+
+    /// Only as many as there is room for, since the others would run for nothing, and those that are in the way.
+    pub(super) fn release(
+        &mut self,
+        now: Moment,
+        quota: &Quota,
+        shard: ShardId,
+        queues: &Queues,
+    ) -> Vec<Retry> {
         let mut released = Vec::new();
         if now >= self.next_wake() {
             self.review_at = now + REVIEW_QUOTA_EVERY;
+            self.in_the_way.retain(|_, heap| quota.room(heap, Urgency::Background) == 0);
             self.lines.retain(|(heap, urgency), line| {
                 let (mut room, most) =
                     (quota.room(heap, *urgency), released.len() + RELEASED_AT_A_TIME);
@@ -53,6 +117,13 @@ impl AwaitingQuota {
                 {
                     (room, line.moved_at) = (room.saturating_sub(bytes), now);
                     released.push(send);
+                }
+                if *urgency < Urgency::Owed && now - line.moved_at >= QUOTA_STUCK_AFTER {
+                    for Obstacle { send, route, heap } in line.take_obstacles(quota, shard, queues)
+                    {
+                        self.in_the_way.insert(route, heap);
+                        released.push(send);
+                    }
                 }
                 !line.sends.is_empty()
             });
@@ -99,6 +170,7 @@ impl<G: Guessed> Endings<'_, G> {
         let urgency = match invocation.sender {
             None => Urgency::Awaited,
             Some(sender) if sender.is_owed => Urgency::Owed,
+            Some(_) if self.waits.for_quota.is_in_the_way(invocation) => Urgency::Owed,
             Some(sender) if sender.class == Class::DirectSend => Urgency::Awaited,
             Some(_) => Urgency::Background,
         };

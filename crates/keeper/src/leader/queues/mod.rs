@@ -15,12 +15,14 @@
 //! | `cold` | Has those wait whose states are not in memory. |
 //! | `runs` | Follows each run until it is confirmed or void. |
 //! | `shared` | Says which table of shared data each run has. |
+//! | `held_up` | Finds the sends that wait behind one which the quota holds. |
 //! | `slow` | Finds the work that waits long, for the budget to set aside. |
 
 mod arrivals;
 mod cold;
 mod dismissal;
 mod entities;
+mod held_up;
 mod loans;
 mod open;
 mod prefetch;
@@ -196,10 +198,15 @@ impl Queues {
     }
 
     /// Puts an invocation that had to wait back in line, unless it has been closed meanwhile.
-    pub fn retry(&mut self, now: Moment, Retry { id, arrived, .. }: Retry) {
-        if let Some(slot) = self.open.find(id).filter(|slot| self.open[*slot].arrived == arrived) {
+    pub fn retry(&mut self, now: Moment, retry: Retry) {
+        if let Some(slot) = self.slot_of(&retry) {
             self.requeue(now, slot);
         }
+    }
+
+    /// `None` if the invocation has been closed meanwhile.
+    pub fn slot_of(&self, Retry { id, arrived, .. }: &Retry) -> Option<Slot> {
+        self.open.find(*id).filter(|slot| self.open[*slot].arrived == *arrived)
     }
 
     /// A retry that had to wait may start.

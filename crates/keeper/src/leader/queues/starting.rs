@@ -317,7 +317,7 @@ fn get_in_line(lines: &mut Lines<QueueId>, account: Account, (id, queue): (Queue
 }
 
 #[inline]
-fn kind_of(send: &WaitingSend, open: &Open) -> Seal {
+pub(super) fn kind_of(send: &WaitingSend, open: &Open) -> Seal {
     match *send {
         WaitingSend::Fresh(slot) | WaitingSend::Open(slot) => open[slot].request.kind(),
         WaitingSend::Stored(_, kind) => kind,
