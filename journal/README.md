@@ -44,6 +44,9 @@ Each file is named after its symptom.
 - [Restoring to before a payout](design/restoring-past-payouts.md)
 - [The baseline](design/baseline.md)
 - [The time of a first build](design/build-time.md)
+- [The figures before many keepers](design/figures-before-many-keepers.md)
+- [Floods of every route](design/floods.md)
+- [The parts of a leader](design/parts-of-a-leader.md)
 - [The shape of the manual](design/the-manual.md)
 - [Measuring without fooling ourselves](design/benchmark.md)
 - [Telling a bad machine from a bad handler](design/blame.md)

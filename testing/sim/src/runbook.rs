@@ -188,8 +188,9 @@ impl Cluster {
                 && (self.record.forgotten.iter().any(took_log)
                     || self.record.damaged_disks.contains(&third.host)
                     // A charter names a voter that has saved the fork, and may never reach it.
-                    || (shard.0 >= self.plan.shape.shards && shard != ShardId::DIRECTORY
- && !third.drive.lock().ever_logged.contains(&shard))
+                    || (shard.0 >= self.plan.shape.shards
+                        && shard != ShardId::DIRECTORY
+                        && !third.drive.lock().ever_logged.contains(&shard))
                     || self.may_be_sound_and_empty(third.host, shard))
         })
     }
