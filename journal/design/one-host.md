@@ -114,3 +114,19 @@ One reader with no hand-over is the first to try again on a quiet host.
 - **A keeper's readers and writers** take about 19 of its 90, and each waits for a core longer than it runs. The lanes' own profile is flat.
 - **`hot`** is bound by its leader's thread, at 5 to 6 µs an invocation.
 - **HTTP** costs the keepers' threads about 75 µs, of which 42% is the kernel's. Nothing was changed there.
+
+## After many keepers
+
+Commit `d4686ace` and release 0.5 took turns on 32 cores, as release builds with their profiles: 12 workers, a million accounts, 4 s a step.
+Each cell has the thousands committed in a second, the p50 and the p99 in ms. The first round had 6% and 9% of its time stolen, and does not count.
+
+| Offered | 0.5 | New | 0.5 | New | 0.5 | New |
+| --- | --- | --- | --- | --- | --- | --- |
+| 150 | 149, 8.2, 17 | 149, 19, 47 | 149, 7.5, 14 | 149, 7.8, 45 | 149, 7.6, 15 | 149, 7.4, 16 |
+| 180 | 179, 11, 39 | 177, 27, 96 | 180, 7.9, 16 | 180, 7.4, 13 | 179, 7.8, 15 | 179, 7.3, 13 |
+| 210 | 209, 11, 54 | 197, 40, inf | 208, 9.3, 19 | 209, 7.8, 14 | 209, 9.2, 18 | 209, 7.8, 14 |
+| 240 | 240, 13, 29 | 239, 9.3, 17 | 238, 19, 44 | 244, 17, 171 | 237, 11, 90 | 234, 29, inf |
+| 270 | 207, 112, inf | 269, 10, 22 | 253, 39, inf | 262, 13, inf | 252, 65, inf | 259, 36, inf |
+| 300 | 208, 117, inf | 259, 89, inf | 294, 24, inf | 299, 12, 23 | 245, 90, inf | 298, 11, 21 |
+
+In each round the new build stalls at one or two steps, and is then quicker at a higher rate. Our guess is that the hot shard splits there. These runs did not keep their logs.
