@@ -158,6 +158,7 @@ Each file is named after its symptom.
 - [Release 0.3 on separate machines](design/release-0.3-machines.md)
 - [Release 0.5 on many machines](design/runs-on-many-machines.md)
 - [Many keepers](design/many-keepers.md)
+- [Release 0.7 on separate machines](design/release-0.7-machines.md)
 - [Runs of the simulator and of chaos](design/test-runs.md)
 - [The beat, and cores of their own](design/the-beat.md)
 - [A carrier for the links, and what makes the tail](design/the-carrier.md)
