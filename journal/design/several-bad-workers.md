@@ -65,3 +65,11 @@ The same run then had 2 such reports, and all three were quarantined. At 1% in t
 
 The test of a bad batch no longer expects stuck machines past the cap to be quarantined, as that would contradict the rule above. It requires instead that no crew diverges once they are found.
 `known_issue_stuck_machines_past_a_fifth_are_quarantined` keeps the first demand, and is expected to fail.
+
+## The shield named the wrong cause
+
+An independent tester (a model) twice saw one corrupt worker's divergence reported as a nondeterministic handler. The first guess was an overloaded host, where a second machine gives another outcome and 24 quiet rounds then blame the handler.
+That did not show in 700 seeds of the simulator, nor in 3,000 of the scheduler's rig, with one corrupt worker among pauses, kills, skew and lost messages. Sixty of those are now a test.
+
+The shield does show it. For 10 s after a finding against a handler, replays that accused one machine were reported as the handler's doing, on the argument that a handler can pass its replays by luck. But the earlier finding may have come from two machines that were corrupt alike.
+The replays cannot tell which, so the report now says `undecided`, with that reason. The machine is struck once the shield has ended, as before. The testers' logs were lost, so it is an inference that they met this.

@@ -10,8 +10,3 @@ All are from the sweep at `15e8a13b`. The product did what the manual says in ea
 
 `--lost-commits` and `--lost-split` were applied after a seed had drawn its features, so it could have an archive or a disaster too. An archive then holds all effects until a restore, and 13 of 24 seeds failed.
 The flags now come first, and are refused beside an archive or a disaster that is asked for.
-
-## Not found
-
-One corrupt worker's divergence was once reported as a nondeterministic handler, on an overloaded host. No sound handler got that verdict in 700 seeds with a corrupt worker, stalls, pauses and bad links.
-By reading, it takes a second machine with another outcome, after which 24 quiet rounds blame the handler.

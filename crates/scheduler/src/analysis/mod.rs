@@ -138,8 +138,12 @@ impl Analyses {
                     false => Cause::Undecided("a machine that replayed it was corrupt".into()),
                 }
             }
-            // By luck, a handler with few possible outcomes sometimes passes all its replays.
-            Finding::Machine(_) => Cause::Handler,
+            // By luck, a handler with few possible outcomes sometimes passes all its replays. But the
+            // earlier finding may as well have come from machines that were corrupt alike.
+            Finding::Machine(_) => Cause::Undecided(
+                "the replays point to a machine, but the handler has just seemed nondeterministic"
+                    .into(),
+            ),
             Finding::Handler => {
                 self.erratic.insert(handler, now);
                 Cause::Handler

@@ -318,6 +318,33 @@ fn an_odd_outcome_that_two_machines_share_is_not_corruption() {
 }
 
 #[test]
+fn a_machine_that_an_earlier_finding_shields_is_not_reported_as_the_handler() {
+    let mut rig = Rig::new(3, 9);
+    let mut calls = 0..;
+    let mut leak = |rig: &mut Rig, source: &str| {
+        for call in calls.by_ref().take(20) {
+            rig.invoke(&call.to_string(), "leak", &format!("{source:?}"));
+            rig.run_for(ms(100));
+        }
+    };
+    leak(&mut rig, "two hosts");
+    rig.run_for(ms(2000));
+    let earlier = rig.reports();
+    assert!(earlier.iter().any(|report| report.cause == Cause::Handler), "{earlier:?}");
+
+    rig.hosts[4].faults.inject(Fault { pattern: Pattern::Mask, ..Fault::always(FlipCall) });
+    leak(&mut rig, "nothing");
+    let reports = rig.reports();
+    let later = &reports[..reports.len() - earlier.len()];
+    assert!(!later.is_empty() && rig.view.machines.is_empty(), "{later:?}");
+    assert!(later.iter().all(|it| it.cause != Cause::Handler), "the handler is blamed: {later:?}");
+
+    rig.run_for(ERRATIC_FOR);
+    leak(&mut rig, "nothing");
+    assert_eq!(rig.quarantined(), [4]);
+}
+
+#[test]
 fn a_clock_read_in_whole_seconds_is_not_taken_for_a_rare_fault() {
     let mut rig = Rig::new(3, 15);
     for _ in 0..60 {

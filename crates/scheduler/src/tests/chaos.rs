@@ -2,6 +2,9 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use twinrun_proto::divergence::Cause;
+use twinrun_proto::fault::FaultKind::{FlipCall, FlipRead, FlipWrite, WrongResult};
+use twinrun_proto::fault::{Fault, Pattern};
 
 use super::leader::End;
 use super::ms;
@@ -57,4 +60,32 @@ fn without_corruption_all_commits_and_nobody_is_blamed() {
         let is_free = |at| pool.get(rig.id(at)).is_some_and(|w| w.load == 0 && w.probe.is_none());
         assert!((0..rig.hosts.len()).all(is_free), "seed {seed}");
     }
+}
+
+#[test]
+fn one_corrupt_worker_is_never_taken_for_a_nondeterministic_handler() {
+    let mut diverged = 0;
+    for seed in 0..60 {
+        let mut rig = Rig::new(2 + (seed % 2) as u8, [6, 9, 15][seed as usize % 3]);
+        rig.rng = ChaCha8Rng::seed_from_u64(seed);
+        rig.leader.expects_timeouts = true;
+        let kind = [FlipRead, FlipWrite, FlipCall, WrongResult][rig.rng.random_range(0..4)];
+        let rate = [1.0, 0.3, 0.02][rig.rng.random_range(0..3)];
+        let pattern = [Pattern::Bit, Pattern::Mask][rig.rng.random_range(0..2)];
+        for round in 0..20 {
+            if round == 5 {
+                rig.hosts[0].faults.inject(Fault { rate, pattern, ..Fault::always(kind) });
+            }
+            rig.load(&["add", "ask_first", "ask_in_turn"], ms(5));
+            disturb(&mut rig);
+            let lull = ms([0, 5, 300][rig.rng.random_range(0..3)]);
+            rig.run_for(lull);
+        }
+        heal(&mut rig);
+        rig.run_for(ms(10_000));
+        let reports = rig.reports();
+        assert!(reports.iter().all(|it| it.cause != Cause::Handler), "seed {seed}: {reports:?}");
+        diverged += usize::from(!reports.is_empty());
+    }
+    assert!(diverged >= 30, "{diverged}");
 }

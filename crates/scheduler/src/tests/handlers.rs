@@ -82,6 +82,7 @@ async fn leak(cx: Context<Counter>, source: String) -> Result<()> {
     let (host, micros) = HOST.get();
     ENTROPY.set(ENTROPY.get().then(Seal(0)));
     let leaked = match source.as_str() {
+        "nothing" => 0,
         "host" => host as u64,
         "host parity" => host as u64 % 2,
         "two hosts" => u64::from(host < 2),
