@@ -26,6 +26,10 @@ type State = Awaited<ReturnType<Cx['state']>>;
 const tariff = entity('tariff', z.object({}), { shared: true });
 const risk = lookup('risk', { request: () => ({ path: '/' }), interpret: ({ text }) => text });
 const credit = wallet.internal('credit', { input: Notes }, async (cx) => void ((await cx.state()).balance += 10n));
+const Memoed = Pocket.extend({ memo: z.string().default('') });
+const turnDown = wallet.internal('turn_down', { input: Memoed }, () => decline('closed'));
+const refund = wallet.bounce('refund', { input: Pocket }, () => undefined);
+const echo = wallet.internal('echo', { input: z.bigint() }, (_, amount) => amount);
 const wire = effect('bank', { input: Notes, request: (json) => ({ path: '/', json }), judge: () => 'performed' });
 const wired = wallet.outcome('wired', wire, () => undefined);
 
@@ -65,6 +69,7 @@ export const slips = {
   symbolKey: paying('symbol_key', (_, state) => (state.notes = { [Symbol()]: 1 })),
   negativeIndex: paying('negative_index', (_, state) => (state.slots[-1] = 10n)),
   vastIndex: paying('vast_index', (_, state) => (state.slots[2 ** 32] = 10n)),
+  bounceLacksADefault: paying('bounce_lacks_a_default', (cx) => cx.send('other', turnDown, { amount: 10n }, { bounce: refund })),
   twoDelays: paying('two_delays', (cx) => cx.send('other', credit, {}, { after: 1000, at: 0 })),
   unknownPart: requesting('unknown_part', { data: { amount: 10 } }),
   undefinedSegment: requesting('undefined_segment', { segments: [undefined] }),
@@ -79,6 +84,7 @@ export const slips = {
 export const withNoLocale = wallet.query('with_no_locale', { input: z.null() }, () => [(12).toLocaleString(), 'a'.localeCompare('b')]);
 export const noteProto = paying('note_proto', (_, state) => (state.notes.inner = Object.assign({}, { [PROTO]: 1 })));
 export const giveUp = paying('give_up', (cx) => cx.timeout(1, cx.sleep(50)).catch(() => undefined));
+export const echoes = wallet.public('echoes', { input: z.bigint() }, async (cx, amount) => (await cx.call('other', echo, amount)) === amount);
 export const owe = wallet.public('owe', { input: Debts }, async (cx, debts) => void ((await cx.state()).debts = debts));
 export const balance = wallet.query('balance', { input: z.null(), result: z.object({ balance: z.bigint() }) }, (cx) => cx.state());
 export const addEuro = paying('add_euro', (_, state) => (state.pockets.eur.amount += 10n));

@@ -3,7 +3,7 @@ import { test } from 'node:test';
 
 import { TestKit } from '@twinrun/sdk/testing';
 
-import { addEuro, balance, giveUp, noteProto, owe, wallet, slips, withNoLocale } from '../src/slips';
+import { addEuro, balance, echoes, giveUp, noteProto, owe, wallet, slips, withNoLocale } from '../src/slips';
 
 const kit = new TestKit();
 await kit.service('risk', () => ({}));
@@ -24,6 +24,7 @@ const reasons: Record<keyof typeof slips, string> = {
   symbolKey: '`notes` has a symbol as a key',
   negativeIndex: '`slots` is an array, and has the key "-1"',
   vastIndex: '`slots` is an array, and has the key "4294967296"',
+  bounceLacksADefault: "a bounce's input would not read back whole",
   twoDelays: 'both `after` and `at`',
   unknownPart: 'a request has no field `data`',
   undefinedSegment: 'segment must be a string',
@@ -54,6 +55,10 @@ test('`__proto__` is a key like any other, and an input is refused if its schema
 
 test('a result holds only what its schema names', async () => {
   assert.deepEqual(await kit.invoke('c', balance, null), { balance: 100n });
+});
+
+test('a callee with no schema for its result gives every integer as a bigint', async () => {
+  for (const amount of [5n, 2n ** 60n, 2n ** 70n]) assert.equal(await kit.invoke('f', echoes, amount), true);
 });
 
 test('two new fields whose default is one object are changed apart', async () => {

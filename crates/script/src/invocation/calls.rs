@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::de::value::StrDeserializer;
-use twinrun_handler::runtime::{HandlerName, Invoker, JsonText, Receiver};
+use twinrun_handler::runtime::{HandlerName, Invoker, JsonText, Loss, Receiver};
 use twinrun_handler::{Error, Timestamp};
 
 use super::{Invocation, Setting};
@@ -62,7 +62,8 @@ impl Host for Invocation<'_> {
                     let bounce = setting.handler(bounce)?;
                     // Otherwise the refund would be parked, when it is too late to refuse the payment.
                     if !bounce.input.has_schema_of(&to.input) {
-                        write("a bounce's input", &bounce.input, third)?;
+                        let returned = bounce.input.read_whole(session, input.as_str().as_bytes());
+                        returned.map_err(|loss| lossy("a bounce's input", loss))?;
                     }
                     held.bounce(setting.own_name(bounce, Invoker::Bounce)?);
                 }
@@ -191,7 +192,11 @@ pub fn error_named(ending: Value, message: Value) -> Result<Error, String> {
 }
 
 fn write(what: &str, form: &Form, value: Value) -> Result<JsonText, String> {
-    form.write(value).map_err(|loss| format!("{what} would not read back whole: {loss}"))
+    form.write(value).map_err(|loss| lossy(what, loss))
+}
+
+fn lossy(what: &str, loss: Loss) -> String {
+    format!("{what} would not read back whole: {loss}")
 }
 
 /// Money must not go to the key "undefined".

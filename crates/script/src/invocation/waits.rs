@@ -144,7 +144,7 @@ impl<'a> Invocation<'a> {
             runtime.call(receiver, name, input).map(move |called| {
                 Ok(match (called, &to.result) {
                     (Err(declined), _) => Answer::Declined(declined.reason),
-                    (Ok(text), None) => Answer::Value(decode(session, Shape::unknown(), &text)?),
+                    (Ok(text), None) => Answer::Value(decode(session, Shape::exact(), &text)?),
                     (Ok(text), Some(form)) => {
                         Answer::Value(form.read(session, &text).map_err(|it| {
                             format!("the result of {} does not fit its schema: {it}", to.name)
