@@ -53,7 +53,7 @@ impl Api {
                 entities::invoke(client, (entity.clone(), handler), token, request).await
             }
             Route::Query(entity, name) => {
-                entities::query(client, entity.clone(), name, request).await
+                entities::query(client, (entity.clone(), name), token, request).await
             }
             Route::Read(entity) => entities::read(client, entity, request).await,
             Route::Cancel(entity, key) => {

@@ -27,19 +27,21 @@ pub(crate) async fn invoke(
 
 #[inline]
 fn on_behalf_of(token: Option<TokenId>, mut question: Question) -> Question {
-    if let Question::Invoke(sealed) = &mut question {
-        sealed.set_token(token);
+    match &mut question {
+        Question::Invoke(sealed) => sealed.set_token(token),
+        Question::Query(query) => query.set_token(token),
+        _ => {}
     }
     question
 }
 
 pub(crate) async fn query(
     client: &Client,
-    entity: Entity,
-    name: &str,
+    (entity, name): (Entity, &str),
+    token: Option<TokenId>,
     request: Request<'_>,
 ) -> Result<Response, Problem> {
-    let question = relay::query(entity, name, &request)?;
+    let question = on_behalf_of(token, relay::query(entity, name, &request)?);
     let client = client.with_patience(Patience::yielding(request.wait()));
     Relayed::ask(&client, question, &request).await?.write(|vouched, view| {
         let ended = vouched.ended::<Json>(view)?.ok_or_else(relay::damaged)?;

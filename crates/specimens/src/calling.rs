@@ -23,6 +23,7 @@ pub fn add_to(app: App) -> App {
         .internal("receive", receive)
         .public("sign", sign)
         .internal("sign_alone", sign_alone)
+        .query("signer", sign_alone)
 }
 
 /// Gives the caller's token as it and any callee see it.

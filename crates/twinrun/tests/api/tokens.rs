@@ -245,6 +245,8 @@ fn a_handler_is_told_the_token_that_its_commit_names() {
     assert_eq!(sign("http", &rig.token()), json!([maker, maker]), "a repeat runs nothing");
     let by_link = run(&rig, 0, "invoke specimen/a sign --token-file config/tokens/maker.token");
     assert!(by_link.contains(&json!([maker]).to_string()), "{by_link}");
+    let signer = rig.get("/v1/entities/specimen/a/queries/signer").ok();
+    assert_eq!(signer["result"], json!([rig.token_id()]));
 }
 
 #[test]
