@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use std::{fs, io};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use futures_util::future::{join_all, try_join_all};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, sleep_until};
@@ -16,7 +16,7 @@ use twinrun_client::admin::wall_clock;
 use twinrun_client::calls::Destination;
 use twinrun_client::{Client, Error};
 use twinrun_cut::cut::{Cut, Inconsistent};
-use twinrun_cut::extent::{BREATHER, Extent, LANE_PATIENCE, catch_up, is_current, not_in_cut};
+use twinrun_cut::extent::{BREATHER, Extent, LANE_PATIENCE, catch_up, check_current, not_in_cut};
 use twinrun_cut::manifest::Manifest;
 use twinrun_cut::survey::Survey;
 use twinrun_keeper::image::Head;
@@ -219,7 +219,7 @@ impl<'a> Part<'a> {
         let answer = client.admin().ask(Destination::Leader(shard), ask).await?;
         let AdminAnswer::Cut { keeper, head } = answer else { bail!("an unexpected answer") };
         let head = Head::decode(shard, &head)?;
-        ensure!(is_current(client, shard, &head, term).await, "its leader has changed");
+        check_current(client, shard, &head, term).await?;
         Ok(Self { client, cut, shard, keeper, head })
     }
 

@@ -100,11 +100,16 @@ pub async fn catch_up(client: &Client, shard: ShardId) -> anyhow::Result<u64> {
     }
 }
 
-/// Whether a copy with this head has every commit that was acknowledged before [`catch_up`] gave `term`.
+/// Fails unless a copy with this head has every commit that was acknowledged before [`catch_up`] gave `term`.
 ///
 /// A leader that was deposed without knowing it would lack some. It was not, if after the cut a majority
 /// of its membership has still seen no later term.
-pub async fn is_current(client: &Client, shard: ShardId, head: &Head, term: u64) -> bool {
+pub async fn check_current(
+    client: &Client,
+    shard: ShardId,
+    head: &Head,
+    term: u64,
+) -> anyhow::Result<()> {
     let status_on = async |keeper: NodeId| {
         let lanes = client.admin().lanes_of(keeper).await;
         let mut replicas = lanes.iter().flat_map(|lane| &lane.shards);
@@ -124,7 +129,18 @@ pub async fn is_current(client: &Client, shard: ShardId, head: &Head, term: u64)
     {
         confirmations.extend(answer);
     }
-    head.last_entry().term == term && uphold_leader(&confirmations)
+    if head.last_entry().term == term && uphold_leader(&confirmations) {
+        return Ok(());
+    }
+    for Confirmation { keeper, role, .. } in &confirmations {
+        if let ReplicaRole::Recovering(waiting) = role {
+            bail!(
+                "the leader of shard {shard} is not confirmed by {} ({waiting})",
+                view.name_of(*keeper)
+            );
+        }
+    }
+    bail!("the leader of shard {shard} has changed")
 }
 
 /// What a replica says of itself, while it is still in the leader's term.

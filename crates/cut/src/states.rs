@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -25,7 +25,7 @@ use twinrun_proto::{Entity, Name, NodeId, ShardId, Timestamp, codec};
 use twinrun_shard::rows::TimerName;
 use twinrun_shard::split::Home;
 
-use crate::extent::{BREATHER, Extent, LANE_PATIENCE, catch_up, is_current};
+use crate::extent::{BREATHER, Extent, LANE_PATIENCE, catch_up, check_current};
 use crate::in_flight::{Json, SendInFlight, describe_delayed, describe_queued};
 use crate::survey::{Survey, answers_for};
 
@@ -196,10 +196,7 @@ impl OpenCut {
         let answer = client.admin().ask(Destination::Leader(shard), ask).await?;
         let AdminAnswer::Cut { keeper, head } = answer else { bail!("an unexpected answer") };
         let head = Head::decode(shard, &head)?;
-        ensure!(
-            is_current(client, shard, &head, term).await,
-            "the leader of shard {shard} has changed"
-        );
+        check_current(client, shard, &head, term).await?;
         let mut next = Position { shard, keeper, slots: None, chunk: 1 };
         let mut rows = Vec::<Row>::new();
         while rows.pop_if(|last| *last == END_OF_OPENING).is_none() {
