@@ -51,6 +51,14 @@ impl Layer {
         layers.iter().flat_map(of_one).collect()
     }
 
+    /// What it takes in memory, or else on the disk.
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Self::Frozen(changes) => changes.bytes() as u64,
+            Self::Saved(bundle) => bundle.bytes(),
+        }
+    }
+
     pub fn disk_locator(layers: &[Self]) -> Option<&DiskLocator> {
         if let Self::Saved(oldest) = layers.first()? {
             oldest.disk_locator.as_deref()

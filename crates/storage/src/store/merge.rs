@@ -15,7 +15,6 @@ use super::{ordered, row};
 /// A pass reads this far ahead in all its runs together, and at most the second in each.
 const READ_AHEAD_BYTES: u64 = 2 << 20;
 const READ_BYTES_MAX: u64 = 128 << 10;
-const MEMORY_PER_STORED_BYTE: u64 = 3;
 
 /// Encoded rows in hash order.
 type Blocks<'a> = Box<dyn Iterator<Item = Result<Bytes, Damaged>> + 'a>;
@@ -30,14 +29,6 @@ impl Source {
         match self {
             Self::Frozen(changes) => changes.rows() as u64,
             Self::Run(run) => run.info.rows,
-        }
-    }
-
-    /// About how many bytes its rows take in a run.
-    pub fn bytes(&self) -> u64 {
-        match self {
-            Self::Frozen(changes) => changes.bytes() as u64 / MEMORY_PER_STORED_BYTE,
-            Self::Run(run) => run.bytes(),
         }
     }
 

@@ -208,6 +208,7 @@ impl Merger {
         let plan = RunPlan {
             to: self.destination(&dir),
             table,
+            expected_bytes: sources.iter().map(Layer::bytes).sum(),
             keeps_deletions: !is_oldest,
             leaves_out: &|key, value| {
                 is_unwanted.iter().flatten().any(|it| it(table, key, value)) || is_replaced(key)

@@ -40,6 +40,7 @@ mod run_writer;
 mod saver;
 mod scan;
 mod shard_store;
+mod shrinkage;
 mod state_cache;
 mod tables;
 mod tournament;
@@ -155,7 +156,8 @@ impl Stores {
             let homes = homes.extract_if(.., |shard, _| saver_of(*shard) == number).collect();
             let (dir, volume, mergers) = (dir.clone(), volume.clone(), mergers.clone());
             let (owners, recycler, cache) = (BTreeMap::new(), recycler.clone(), cache.clone());
-            let saver = Saver { dir, volume, homes, owners, mergers, recycler, cache };
+            let shrinkages = BTreeMap::new();
+            let saver = Saver { dir, volume, homes, owners, mergers, recycler, cache, shrinkages };
             Worker::spawn("store-saver", |jobs| {
                 work_in_bulk();
                 saver.run(jobs)

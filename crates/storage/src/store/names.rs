@@ -20,8 +20,13 @@ pub fn derive_if_absent(layers: &Layers, to: Destination) {
     if !layers.of(Table::Names).is_empty() {
         return;
     }
-    let plan =
-        RunPlan { to, table: Table::Names, keeps_deletions: false, leaves_out: &|_, _| false };
+    let plan = RunPlan {
+        to,
+        table: Table::Names,
+        expected_bytes: 0,
+        keeps_deletions: false,
+        leaves_out: &|_, _| false,
+    };
     let save = |names: Changes| {
         if names.rows() > 0 {
             let names = Arc::new(names);

@@ -28,6 +28,8 @@ pub const MERGED_MARGIN_BITS: u32 = if cfg!(test) { 2 } else { 13 };
 pub struct RunPlan<'a> {
     pub to: Destination<'a>,
     pub table: Table,
+    /// About how long the run will be, which chooses the spare file that it overwrites.
+    pub expected_bytes: u64,
     /// False when there are no older rows left for a deletion to hide.
     pub keeps_deletions: bool,
     /// Picks rows by their key and value. It must not pick a row's newest version and spare an older one.
@@ -39,14 +41,13 @@ impl RunPlan<'_> {
     pub fn write(&self, layers: &[Layer], hasher: Hasher) -> Result<Bundle, Failure> {
         let sources = Layer::sources(layers);
         let rows_max: u64 = sources.iter().map(Source::rows).sum();
-        let bytes = sources.iter().map(Source::bytes).sum();
         let prefix_bits = match self.will_be_bundled() {
             true => SPILLED_PREFIX_BITS,
             false => rows_max.next_power_of_two().ilog2() + MERGED_MARGIN_BITS,
         };
         let mut writer = RunWriter {
             plan: self,
-            output: self.to.create(bytes)?,
+            output: self.to.create(self.expected_bytes)?,
             key_index: self.table.is_ordered().then(IndexWriter::default),
             locator: has_locators(self.table)
                 .then(|| locator::Builder::new(rows_max, 1, prefix_bits)),

@@ -23,6 +23,7 @@ use super::output::{Destination, Failure, Urgency};
 use super::recycler::Recycler;
 use super::rewrite::{PurgeNote, Stage};
 use super::run_writer::RunPlan;
+use super::shrinkage::Shrinkage;
 use crate::Wake;
 use crate::volume::{Closed, Volume};
 
@@ -69,6 +70,7 @@ pub struct Saver {
     pub mergers: Arc<Mergers>,
     pub recycler: Arc<Recycler>,
     pub cache: Arc<IndexCache>,
+    pub shrinkages: BTreeMap<(ShardId, Table), Shrinkage>,
 }
 
 impl Saver {
@@ -181,18 +183,21 @@ impl Saver {
         let is_behind = !self.is_owner(layers)
             || layers.frozen_bytes.load(Ordering::Relaxed) > changes.bytes() + BEHIND_BYTES;
         let urgency = if is_behind { Urgency::Overdue } else { Urgency::Needed };
-        let recycler = self.recycler.clone();
+        let (recycler, bytes) = (self.recycler.clone(), changes.bytes());
+        let mut shrinkage = self.shrinkages.remove(&(layers.shard, table)).unwrap_or_default();
         let dir = self.home(layers.shard).prepare(&volume)?;
         let plan = RunPlan {
             to: Destination { volume: &volume, recycler: &recycler, dir, urgency },
             table,
+            expected_bytes: shrinkage.run_bytes_for(bytes),
             keeps_deletions: true,
             leaves_out: &|_, _| false,
         };
-        let bytes = changes.bytes();
         let sources = [Layer::Frozen(changes)];
         match plan.write(&sources, layers.hasher) {
             Ok(bundle) => {
+                shrinkage.note(bytes, bundle.bytes());
+                self.shrinkages.insert((layers.shard, table), shrinkage);
                 layers.replace(table, &sources, bundle);
                 layers.frozen_bytes.fetch_sub(bytes, Ordering::Relaxed);
                 self.mergers.consider(layers, table);

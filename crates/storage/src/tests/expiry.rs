@@ -1,5 +1,7 @@
 //! Dated rows go as whole files.
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use twinrun_proto::disk::Expiry;
 use twinrun_proto::time::Date;
 
@@ -37,6 +39,19 @@ fn a_dated_table_levels_off_and_keeps_every_row_that_has_not_expired() {
         let stored = drain(store.scan()).unwrap().len();
         assert!(stored <= 100 * (KEEP_S as usize + 6), "{stored}");
     }
+}
+
+#[test]
+fn runs_of_rows_that_do_not_compress_reuse_the_files_of_expired_ones() {
+    let (dir, mut rng) = (tempfile::tempdir().unwrap(), ChaCha8Rng::seed_from_u64(1));
+    let mut store = lane(dir.path()).open(SHARD).store;
+    for now in 1..=30 {
+        store.expire(Table::DatedIds, Expiry { before: Date(now), period_s: 1 });
+        store.put(Table::DatedIds, &key(now, 0), Some(&rng.random::<[u8; 1000]>()));
+        save(&mut *store, "head");
+    }
+    let spares = files(dir.path(), ".spare").len();
+    assert!(spares < 10, "{spares}");
 }
 
 #[test]

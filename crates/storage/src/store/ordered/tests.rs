@@ -41,7 +41,13 @@ impl Folder {
         let Self { volume, recycler, dir } = self;
         let to = Destination { volume, recycler, dir: dir.path(), urgency: Urgency::Overdue };
         let leaves_out = &|_: &[u8], _: &[u8]| false;
-        let plan = RunPlan { to, table: Table::Ordered, keeps_deletions: true, leaves_out };
+        let plan = RunPlan {
+            to,
+            table: Table::Ordered,
+            expected_bytes: 0,
+            keeps_deletions: true,
+            leaves_out,
+        };
         plan.write(layers, HASHER).ok().unwrap().runs[0].clone()
     }
 }
