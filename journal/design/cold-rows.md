@@ -177,9 +177,14 @@ Index entries come from handlers, so they are agreed rows, beside the timers.
 That is about 420 MiB, and three bytes for every two. Giving freed memory back to the system saved only about a tenth. The budget now allows for both terms, and keepers with 1,024 MiB ended the same load at 1,059 to 1,091.
 All locators and changes together were then counted as 7 to 8.5 bytes for each of the 10 million entities, with its key and its history. A start also read eight segments of the log at once, which took 512 MiB, and now goes by the budget.
 
+**Three bytes for two was too little.** Keepers with 2,048 MiB held 10 million accounts in 1,713 to 1,777 MiB, as the budget had reckoned. They evicted throughout the next 10 million, and ended at 2,351 to 2,417 MiB with hardly more counted.
+Ten million entities and timers more added nothing. So it is no leak, and it comes with the first lap of the clock. The likely cause is that the cache's pages are all about one size until then, and afterwards have every size, while a block that is freed serves only its own size.
+That was not confirmed by a profile. The worst keeper had 1.85 bytes resident for each byte of room, so the budget now reckons two. The same budget therefore caches a quarter fewer states.
+
 | Option | Verdict |
 | --- | --- |
 | Evict while the resident size is over the budget | No. A keeper [keeps freed memory](../bugs/keepers/memory-creeps.md), so that size never falls, and the cache would empty itself. |
+| Build the cache's pages of blocks of one size | Not tried. It should win that quarter back, but adds a step to every lookup. |
 | Only a leader's own memory refuses calls | No. A follower must apply whatever is logged. It now tells its leader, unless its disk is merely behind, in which case it stops applying. |
 
 The budget is a keeper's own, so it may refuse a call but never void an item.

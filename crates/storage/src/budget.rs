@@ -12,8 +12,9 @@ use twinrun_proto::disk::Memory;
 /// Open calls, the newest log entries, links, threads and merges are not counted. Together they took about
 /// this much on a keeper under full load. A small budget gives them half, and is then overrun.
 const UNCOUNTED_BYTES: u64 = 448 << 20;
-/// Three bytes were resident for every two that were counted. See journal/design/cold-rows.md.
-const RESIDENT_PER_COUNTED: f64 = 1.5;
+/// A cache that has evicted for a lap has pages of every size, and the allocator keeps room for each size.
+/// Up to this much was then resident. See journal/design/cold-rows.md.
+const RESIDENT_PER_COUNTED: f64 = 2.0;
 /// This and the next two are shares of the counted bytes.
 const LOCATORS_SHARE: f64 = 3.0 / 8.0;
 /// With less than this for states, the budget is exceeded.
