@@ -54,15 +54,16 @@ impl Cluster {
         }
     }
 
-    /// Raises a tiny quota once the status names the handler to which the coins keep coming back. Such
-    /// work can stop although it would end.
+    /// Raises a tiny quota once the status names the handler to which the coins keep coming back, as such
+    /// work can stop although it would end. So does an operator who must see all payouts before a hold ends.
     pub(crate) fn follow_runbook_for_the_quota(&mut self) {
         if self.plan.send_quota.is_default() || self.newest_view().added.send_quota.is_default() {
             return;
         }
         let shards = self.lane_statuses().into_iter().flat_map(|lane| lane.shards);
         let named: Vec<_> = shards.flat_map(|shard| shard.over_quota).collect();
-        if named.iter().any(|name| name == "pouch/forward") {
+        let is_held = self.newest_view().policy("bank").paused;
+        if named.iter().any(|name| name == "pouch/forward" || is_held && name == "service bank") {
             tracing::info!("an operator raises the quota");
             self.order(Change::SetSendQuota(Default::default()));
         }

@@ -4,8 +4,6 @@ use clap::ValueEnum;
 use twinrun_sim::{Disaster, Feature, Plan, Trouble, run, side_by_side};
 
 const SEEDS: u64 = 150;
-/// It has a test of its own, as it shows a known issue.
-const STALLING_SEED: u64 = 131;
 
 fn expect_all_to_pass(plans: impl Iterator<Item = Plan>) {
     let failures = side_by_side(plans, |plan| {
@@ -18,13 +16,7 @@ fn expect_all_to_pass(plans: impl Iterator<Item = Plan>) {
 
 #[test]
 fn every_promise_holds() {
-    expect_all_to_pass((0..SEEDS).filter(|seed| *seed != STALLING_SEED).map(Plan::random));
-}
-
-#[test]
-#[should_panic(expected = "Progress: an order does not end")]
-fn known_issue_an_atomic_call_ends_under_a_tiny_quota() {
-    expect_all_to_pass([Plan::random(STALLING_SEED)].into_iter());
+    expect_all_to_pass((0..SEEDS).map(Plan::random));
 }
 
 /// So the seeds above cannot miss one, whatever else is added.

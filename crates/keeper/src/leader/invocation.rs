@@ -9,6 +9,7 @@ use twinrun_proto::tape::Event;
 use twinrun_proto::view::{Trial, View};
 use twinrun_proto::{Entity, Moment, Seal, Timestamp};
 use twinrun_scheduler::{Past, Recording, TrialSide};
+use twinrun_shard::Addressee;
 use twinrun_shard::entry::Candidate;
 use twinrun_shard::rows::PutOff;
 
@@ -79,6 +80,8 @@ pub struct Rare {
     pub is_cancelled: bool,
     /// It is a send that is away until the quota has room for what it stores.
     pub awaits_quota: bool,
+    /// What the effect that it ends counts for in the quota.
+    pub ended_effect: Option<(Addressee, u64)>,
     /// It is a call that its entity's runs have passed over, for want of room for its payload.
     pub lacks_room: bool,
     /// Its turn for that room has come. It keeps the turn, as its entity may be busy, or its run may stop

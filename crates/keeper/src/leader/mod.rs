@@ -166,7 +166,7 @@ impl Leader {
         if !std::mem::take(&mut self.has_unapplied_doubt) {
             self.admission.poll(cx, scheduler)?;
         }
-        self.endings(env, scheduler, out).poll()?;
+        self.endings(env, scheduler, tables, out).poll()?;
 
         let cx = &mut self.core.context(env, tables, out);
         self.sends.poll(cx)?;
@@ -283,10 +283,11 @@ impl Leader {
         &'a mut self,
         env: &'a Env,
         scheduler: &'a mut Scheduler,
+        tables: &'a mut Tables,
         out: &'a mut Out,
     ) -> Endings<'a, Inbox> {
         let Self { core: Core { queues, budget, proposal }, waits, sends, fences, .. } = self;
         let guesses = &mut sends.inbox;
-        Endings { env, scheduler, queues, budget, guesses, waits, fences, proposal, out }
+        Endings { env, scheduler, tables, queues, budget, guesses, waits, fences, proposal, out }
     }
 }

@@ -108,6 +108,7 @@ impl Leader {
         env: &Env,
         ended: &mut Vec<Ended>,
         scheduler: &mut Scheduler,
+        tables: &mut Tables,
         out: &mut Out,
     ) -> Result<(), Damaged> {
         let (shard, queues) = (self.core.proposal.shard, &self.core.queues);
@@ -118,7 +119,7 @@ impl Leader {
         queues.prefetch_preludes(
             own.filter(|it| matches!(it, Ended::Prelude(..))).map(Ended::ticket),
         );
-        let mut endings = self.endings(env, scheduler, out);
+        let mut endings = self.endings(env, scheduler, tables, out);
         ended.extract_if(.., |it| is_own(it)).try_for_each(|it| endings.handle(it))
     }
 

@@ -9,10 +9,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinrun_proto::disk::{Damaged, Key, Store, Table};
 use twinrun_proto::effect::EffectKey;
-use twinrun_proto::stream::{Predecessor, StreamId};
-use twinrun_proto::{Entity, Name, ShardId, codec};
+use twinrun_proto::request::Purpose;
+use twinrun_proto::{Entity, Name, ShardId};
 
 use super::{COPIED_AT_A_TIME, Map, PORTION_BYTES, Tables};
+use crate::in_place::{BatchRef, Cursor, SendRef, malformed};
 use crate::rows::{
     BatchKey, BookKey, EffectRow, Layout, Queued, QueuedKey, Timer, TimerKey, decode,
 };
@@ -110,7 +111,7 @@ impl StoredSends {
         Ok(())
     }
 
-    /// `None` for a settled effect, and for a row of the other half of a split.
+    /// `None` for a row that counts for nothing, such as one of the other half of a split.
     fn weigh(&self, prefix: u8, row: &[u8]) -> Result<Option<(Addressee, u64)>, Damaged> {
         let (owner, addressee, body) = match prefix {
             QueuedKey::PREFIX => {
@@ -122,28 +123,36 @@ impl StoredSends {
                 (from, Addressee::handler(&send.to, &send.handler), send.body.len())
             }
             EffectKey::PREFIX => {
-                let EffectRow { entity, effect, stage, .. } = decode(row)?;
-                // It waits for no service, and is only kept as a record. Its heap would not drain.
-                if stage.settlement().is_some() {
-                    return Ok(None);
-                }
-                (
-                    entity,
-                    Addressee::Service(effect.service),
-                    effect.request.len() + effect.memo.len(),
-                )
+                let row: EffectRow = decode(row)?;
+                return Ok(self.layout.owns(&row.entity).then(|| weigh_effect(row)).flatten());
             }
-            _ => {
-                // Nearly every payment passes through such a row, so its sends are not decoded.
-                let (stream, _, _first, length): (StreamId, Predecessor, u64, u64) =
-                    codec::decode_start(row)
-                        .ok_or_else(|| Damaged("a batch is cut short".into()))?;
-                let bytes = stored_bytes(row.len()).max(length.saturating_mul(stored_bytes(0)));
-                return Ok(Some((Addressee::Shard(stream.to), bytes)));
-            }
+            _ => return weigh_batch(row),
         };
         Ok(self.layout.owns(&owner).then(|| (addressee, stored_bytes(body))))
     }
+}
+
+/// A settled one waits for no service, and is only kept as a record. Its heap would not drain.
+fn weigh_effect(EffectRow { effect, stage, .. }: EffectRow) -> Option<(Addressee, u64)> {
+    let bytes = stored_bytes(effect.request.len() + effect.memo.len());
+    stage.settlement().is_none().then_some((Addressee::Service(effect.service), bytes))
+}
+
+/// An atomic call's own loans and delegation are still in its shard's stream to itself when it ends. If
+/// they counted, large ones would get it refused at every try. Nearly every payment passes through the
+/// other streams, so their sends are not decoded.
+fn weigh_batch(row: &[u8]) -> Result<Option<(Addressee, u64)>, Damaged> {
+    let batch = BatchRef::read(&mut Cursor(row)).ok_or_else(|| malformed("a batch"))?;
+    let bytes = if batch.stream.to == batch.stream.from {
+        let weigh = |(_, send): (_, SendRef)| match send.purpose {
+            Purpose::Loan | Purpose::Hosted => 0,
+            _ => stored_bytes(send.body.len()),
+        };
+        batch.sends().map(|send| send.map(weigh)).sum::<Result<_, _>>()?
+    } else {
+        stored_bytes(row.len()).max(batch.length.saturating_mul(stored_bytes(0)))
+    };
+    Ok((bytes > 0).then_some((Addressee::Shard(batch.stream.to), bytes)))
 }
 
 impl Tables {
@@ -178,6 +187,13 @@ impl Tables {
             count.unpassed = Some(next.into());
         }
         Ok(count.unpassed.is_none())
+    }
+
+    pub fn stored_for_effect(
+        &mut self,
+        key: EffectKey,
+    ) -> Result<Option<(Addressee, u64)>, Damaged> {
+        Ok(self.get(&key)?.and_then(weigh_effect))
     }
 
     /// By the proven entries.

@@ -49,8 +49,11 @@ pub(super) fn register(app: App) -> App {
         .posting("send_back", send_back)
         .public("call_twin", call_twin)
         .public("send_twice", send_twice)
+        .public("call_and_send", call_and_send)
         .public("pay_twice", pay_twice)
         .outcome("pay_again", pay_again)
+        .public("pay_in_turn", pay_in_turn)
+        .outcome("pay_the_second", pay_the_second)
         .public("pay_and_breed", pay_and_breed)
         .public("breed", breed)
         .outcome("note_paid", note_paid)
@@ -172,6 +175,12 @@ async fn send_twice(cx: Context<Sack>, (): ()) -> Result<()> {
     Ok(())
 }
 
+async fn call_and_send(cx: Context<Sack>, callee: String) -> Result<()> {
+    cx.call(&callee, pour, String::new()).await?;
+    cx.send(&callee, pour, String::new());
+    Ok(())
+}
+
 /// It doubles by way of effects' outcomes.
 async fn pay_twice(cx: Context<Sack>, (): ()) -> Result<()> {
     two_payouts().into_iter().for_each(|payout| cx.effect(payout, pay_again));
@@ -188,6 +197,19 @@ fn two_payouts() -> [BankPayout; 2] {
 
 async fn pay_again(cx: Context<Sack>, _: Outcome<BankPayout>) -> Result<()> {
     cx.send(cx.key(), pay_twice, ());
+    Ok(())
+}
+
+/// The outcome of each of these payouts makes one more.
+async fn pay_in_turn(cx: Context<Sack>, payouts: u64) -> Result<()> {
+    let [first, _] = two_payouts();
+    (0..payouts).for_each(|_| cx.effect(first.clone(), pay_the_second));
+    Ok(())
+}
+
+async fn pay_the_second(cx: Context<Sack>, _: Outcome<BankPayout>) -> Result<()> {
+    let [_, second] = two_payouts();
+    cx.effect(second, note_paid);
     Ok(())
 }
 

@@ -245,6 +245,30 @@ fn effects_that_an_operator_has_settled_fill_no_quota() {
     assert_eq!(commits(&mut cluster) - before, 6);
 }
 
+/// No call is refused for its effects, so an outage can gather any number of them.
+#[test]
+fn an_outcome_may_issue_an_effect_in_place_of_its_own() {
+    let (mut cluster, calls, payouts) = (with_quota(1), 12, 8);
+    cluster.set_send_quota(calls * payouts * SEND_BYTES / 3);
+    cluster.set_bank_paused(true);
+    cluster.run_for(SECOND);
+    for sack in 0..calls as usize {
+        assert!(cluster.is_served_on_sack(sack, "pay_in_turn", &payouts, SECOND));
+    }
+    let before = commits(&mut cluster);
+    cluster.set_bank_paused(false);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(commits(&mut cluster) - before, 2 * calls * payouts);
+}
+
+#[test]
+fn an_atomic_call_is_not_refused_for_the_states_that_it_borrows() {
+    let mut cluster = with_quota(1);
+    assert!(cluster.is_served_on_sack(1, "fill", &(QUOTA * SEND_BYTES), SECOND));
+    cluster.run_for(SECOND);
+    assert!(cluster.is_served_on_sack(0, "call_and_send", &"s1", 5 * SECOND));
+}
+
 /// Each line is that of a sack's sends to itself. All are stored before the first of them runs.
 fn expect_lines_to_run_whole(lines: &[&[(&str, u64)]], turns: u64) {
     for shards in [1, 3] {

@@ -49,8 +49,8 @@ pub struct Heap {
 pub struct Turn<'a> {
     pub shard: ShardId,
     pub urgency: Urgency,
-    /// Its own send's, with the size of that body.
-    pub ends: Option<(Addressee, usize)>,
+    /// Its own send, and the effect of an outcome, with what each counts for. A call ends nothing.
+    pub ends: Vec<(Addressee, u64)>,
     pub outcome: &'a [u8],
 }
 
@@ -158,10 +158,11 @@ impl Quota {
     pub fn excess_of(&self, env: &Env, turn: Turn) -> Option<Excess> {
         let mut growth = Growth::default();
         growth.add_outcome(env, &turn, turn.outcome);
-        if let Some((own, body)) = &turn.ends {
-            growth.total = growth.total.saturating_sub(stored_bytes(*body));
-            // A send that only moves on to another shard must, or two full ones would wait for each other.
-            if growth.for_own_handler <= stored_bytes(*body) {
+        for (own, bytes) in &turn.ends {
+            growth.total = growth.total.saturating_sub(*bytes);
+            // Work that only takes the place of what it ends must go on, or full heaps would wait for
+            // each other or for themselves.
+            if growth.by_addressee.get(own).is_none_or(|made| made <= bytes) {
                 growth.heaps.retain(|heap, _| heap.addressee != *own);
             }
         }
@@ -172,11 +173,11 @@ impl Quota {
     }
 }
 
-/// What a turn stores in all, and in each heap through which that will pass.
+/// What a turn stores in all, for each handler and service, and in each heap through which that will pass.
 #[derive(Default)]
 struct Growth {
     total: u64,
-    for_own_handler: u64,
+    by_addressee: BTreeMap<Addressee, u64>,
     heaps: BTreeMap<Heap, u64>,
 }
 
@@ -198,22 +199,23 @@ impl Growth {
             }
             let shard = env.view.shard_of(&send.to);
             let addressee = Addressee::handler(&send.to, &send.handler);
-            if turn.ends.as_ref().is_some_and(|(own, _)| *own == addressee) {
-                self.for_own_handler += stored_bytes(send.body.len());
-            }
             let as_timer = send.delay.filter(|_| shard != turn.shard).map(|_| addressee.clone());
-            let heaps = [here(Addressee::Shard(shard)), Heap { shard, addressee }];
-            self.add(stored_bytes(send.body.len()), heaps.into_iter().chain(as_timer.map(here)));
+            let heaps =
+                [here(Addressee::Shard(shard)), Heap { shard, addressee: addressee.clone() }];
+            self.add(addressee, send.body.len(), heaps.into_iter().chain(as_timer.map(here)));
         }
         for effect in commit.effects {
             // A service's outage refuses no call for as long as the keepers have memory.
-            let heap = (turn.ends.is_some()).then(|| here(Addressee::Service(effect.service)));
-            self.add(stored_bytes(effect.request.len() + effect.memo.len()), heap);
+            let service = Addressee::Service(effect.service);
+            let heap = (!turn.ends.is_empty()).then(|| here(service.clone()));
+            self.add(service, effect.request.len() + effect.memo.len(), heap);
         }
     }
 
-    fn add(&mut self, bytes: u64, heaps: impl IntoIterator<Item = Heap>) {
+    fn add(&mut self, to: Addressee, body: usize, heaps: impl IntoIterator<Item = Heap>) {
+        let bytes = stored_bytes(body);
         self.total += bytes;
+        *self.by_addressee.entry(to).or_default() += bytes;
         heaps.into_iter().for_each(|heap| *self.heaps.entry(heap).or_default() += bytes);
     }
 }

@@ -22,6 +22,7 @@ use twinrun_proto::{Moment, Name, ShardId, codec, limits};
 use twinrun_scheduler::{
     Agreed, Attestors, Crew, Ended, PreludeEnd, Retry, RunEnded, Scheduler, Stop, Ticket, TrialSide,
 };
+use twinrun_shard::Tables;
 use twinrun_shard::entry::{EncodedTurn, Item, Turn};
 use twinrun_shard::rows::PutOff;
 
@@ -42,6 +43,7 @@ const CANNOT_RESUME: &str = "this build cannot resume the invocation";
 pub struct Endings<'a, G> {
     pub env: &'a Env,
     pub scheduler: &'a mut Scheduler,
+    pub tables: &'a mut Tables,
     pub queues: &'a mut Queues,
     pub budget: &'a mut Budget,
     pub guesses: &'a mut G,
@@ -148,6 +150,9 @@ impl<G: Guessed> Endings<'_, G> {
             && self.queues.runs.get(id).is_some_and(|run| run.back.is_some())
         {
             self.proposal.shared = self.queues.runs[id].shared;
+            if self.budget.quota.is_tight() {
+                self.weigh_ended_effects(id)?;
+            }
             match self.queues.dependency_of(id, |send| self.guesses.deadline(send)) {
                 Some(Dependency::EarlierRun) => break,
                 _ if !self.may_log(id, has_room == Some(id)) => break,

@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use twinrun_proto::disk::Damaged;
+use twinrun_proto::request::Purpose;
 use twinrun_proto::{Entity, Moment, ShardId};
 use twinrun_scheduler::{Agreed, Retry, Ticket};
-use twinrun_shard::Addressee;
+use twinrun_shard::{Addressee, stored_bytes};
 
 use super::{Endings, Guessed, Slot};
 use crate::leader::budget::{Class, Excess, Heap, Quota, Turn, Urgency};
 use crate::leader::invocation::Invocation;
-use crate::leader::queues::Queues;
+use crate::leader::queues::{Queues, RunId};
 use crate::leader::timing::{BEHIND_AFTER, QUOTA_STUCK_AFTER, REVIEW_QUOTA_EVERY};
 
 pub(super) const OVER_QUOTA: &str = "too many sends are stored";
@@ -133,6 +135,21 @@ impl AwaitingQuota {
 }
 
 impl<G: Guessed> Endings<'_, G> {
+    /// An effect stays in its service's heap until its outcome or its repair commits.
+    #[cold]
+    pub(super) fn weigh_ended_effects(&mut self, run: RunId) -> Result<(), Damaged> {
+        let Queues { runs, open, .. } = &mut *self.queues;
+        for slot in &runs[run].steps {
+            if let Some(step) = open.get(*slot).filter(|it| it.sender.is_some_and(|it| it.is_owed))
+                && let Some(effect) =
+                    step.request.decode().subject.purpose().and_then(Purpose::effect)
+            {
+                open[*slot].rare().ended_effect = self.tables.stored_for_effect(effect)?;
+            }
+        }
+        Ok(())
+    }
+
     #[inline]
     pub(super) fn first_over_quota(&self, slots: &[Slot], agreed: &[Agreed]) -> Option<usize> {
         if !self.budget.quota.is_tight() {
@@ -174,9 +191,10 @@ impl<G: Guessed> Endings<'_, G> {
             Some(sender) if sender.class == Class::DirectSend => Urgency::Awaited,
             Some(_) => Urgency::Background,
         };
-        let own =
-            || (Addressee::handler(request.entity(), request.handler()), request.body_bytes());
-        let ends = invocation.sender.map(|_| own());
+        let handler = || Addressee::handler(request.entity(), request.handler());
+        let send = invocation.sender.map(|_| (handler(), stored_bytes(request.body_bytes())));
+        let effect = invocation.rare.as_ref().and_then(|it| it.ended_effect.clone());
+        let ends = send.into_iter().chain(effect).collect();
         let turn = Turn { shard: self.proposal.shard, urgency, ends, outcome: &step.outcome };
         self.budget.quota.excess_of(self.env, turn)
     }

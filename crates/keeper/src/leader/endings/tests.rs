@@ -365,7 +365,8 @@ impl Rig {
     fn endings(&mut self) -> Endings<'_, Unproven> {
         let Self { env, scheduler, queues, budget, guesses, waits, fences, proposal, out, .. } =
             self;
-        Endings { env, scheduler, queues, budget, guesses, waits, fences, proposal, out }
+        let tables = &mut self.state.tables;
+        Endings { env, scheduler, tables, queues, budget, guesses, waits, fences, proposal, out }
     }
 }
 
