@@ -51,10 +51,32 @@ the quota, for as long as that heap stays full. Only the first option was built.
 **Settled effects filled their service's heap.** The row of an effect that an operator has settled stays, and it was counted, so the heap never drained. With the simulated
 operator's raise taken out, 8 of 60 seeds with a quota of 16 sends did not finish. Settled rows no longer count.
 
+## Two turns that waited for what they had brought along
+
+**An atomic call was refused for its own loans.** Seed 131 looked like a third deadlock, as its log fell silent, and the fix above was blamed. But no send was held. One call
+got 429 at each try, in an idle cluster. Its loans travel in the shard's stream to itself, whose rows stay for 50 to 100 ms, so they had filled that heap whenever its turn was judged.
+A call may borrow 2 MiB, so any smaller quota could do this. Loans and delegations no longer count in that stream.
+
+| Option | Verdict |
+| --- | --- |
+| Leave them out of a shard's stream to itself | Chosen. No other stream can hold a turn's own loans and also be one that the turn adds to. The leader now reads the sends of those batches twice more. |
+| Leave them out of every stream | It is the simpler rule, but would read every payment's send twice more. |
+| Subtract the turn's loans | It would have to guess which of their rows are still there. |
+| Never hold a turn that has loans on a shard's heap | A loan that is kept for many turns would leave the stream with no bound. |
+
+**An outcome waited for its own effect.** An effect counts until its outcome commits, and no call is refused for its effects. So an outage could gather over twice the quota. If each
+outcome then issued another effect to that service, all were held and the heap never drained. Seed 40000344 showed it. The rule for a send's own handler now covers all that a turn
+ends: a heap holds up a turn only if that makes more for its addressee than it ends.
+
+Not counting answered effects was the other option. A handler that doubles by way of outcomes would then gather them without bound.
+
+**A hold hides payouts behind the quota.** In seed 1022 the operator waited for every send to run before resuming the bank, and one waited for the paused bank's heap. That is the
+quota's job, and the status names it. The steps of a hold now say to raise the quota then, and the simulated operator does.
+
 ## What is left
 
 - A tree of sends that branches within one handler stops at half the quota even if it would end. Raising the quota lets it go on.
-- So can a batch of over twice the quota whose work comes back to its own handler.
+- So can a batch of over twice the quota whose work comes back to its own handler, or grows on its way back to its own service.
 - So does a route whose sends put over twice the quota behind themselves, as no order of running them stores less.
 - A handler that sets distant timers without end fills the disk and not the memory, so nothing stops it but the alert on disks.
 - A heap can pass its mark by the turns of one round trip, and by 50 ms of them in other shards.

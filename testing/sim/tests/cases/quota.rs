@@ -248,7 +248,7 @@ fn effects_that_an_operator_has_settled_fill_no_quota() {
 /// No call is refused for its effects, so an outage can gather any number of them.
 #[test]
 fn an_outcome_may_issue_an_effect_in_place_of_its_own() {
-    let (mut cluster, calls, payouts) = (with_quota(1), 12, 8);
+    let (mut cluster, calls, payouts) = (with_quota(1), 48, 8);
     cluster.set_send_quota(calls * payouts * SEND_BYTES / 3);
     cluster.set_bank_paused(true);
     cluster.run_for(SECOND);
