@@ -59,6 +59,7 @@ pub enum Op {
     WriteQuery,
     // The rest need an invocation.
     End,
+    BarCommit,
     Key,
     IdempotencyKey,
     Caller,

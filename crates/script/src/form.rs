@@ -5,7 +5,7 @@ use twinrun_handler::runtime::{JsonText, Loss, check_containment, read_upgraded}
 
 use crate::engine::{Session, Thrown, Value};
 use crate::exports::{Export, Function};
-use crate::json::{Purpose, Shape, decode, encode};
+use crate::json::{Purpose, Shape, decode, decode_any_numbers, encode};
 
 #[derive(Deserialize)]
 pub struct Form {
@@ -29,6 +29,16 @@ impl Form {
     /// The schema may leave some of the text unread.
     pub fn read<'s>(&self, session: &'s Session, text: &[u8]) -> Result<Value<'s>, Loss> {
         self.parse(decode(session, &self.shape, text).map_err(Loss::new)?)
+    }
+
+    /// For a service's text, in which only the numbers that the schema keeps have to be exact.
+    pub fn read_answer<'s>(&self, session: &'s Session, text: &[u8]) -> Option<Value<'s>> {
+        if let Ok(exact) = decode(session, &self.shape, text) {
+            return self.parse(exact).ok();
+        }
+        let kept = self.parse(decode_any_numbers(session, &self.shape, text).ok()?).ok()?;
+        // The encoder refuses a NaN, which `z.unknown()` would keep.
+        encode(kept, Purpose::Showing).is_ok().then_some(kept)
     }
 
     /// Fails if storing the value again would lose any of the text, even after an upgrade.

@@ -90,7 +90,7 @@ pub fn answer<'s>(
     let body = twinrun_proto::json::canonicalize(&of.body).ok();
     answer.set(
         "json",
-        body.and_then(|it| form.read(session, &it).ok()).unwrap_or(session.undefined()),
+        body.and_then(|it| form.read_answer(session, &it)).unwrap_or(session.undefined()),
     )?;
     Ok(answer)
 }

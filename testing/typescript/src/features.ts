@@ -49,6 +49,14 @@ const rate = lookup('rates', {
   interpret: ({ json, headers }) => (json ? json.rate * BigInt(headers['x-scale'] ?? 1) : retry('no rate')),
 });
 
+const receipt = lookup('receipts', {
+  answer: z.object({ paid: z.boolean(), count: z.number().optional(), note: z.unknown().optional() }),
+  request: () => ({ path: '/' }),
+  interpret: ({ json }) => json ?? 'no json',
+});
+
+export const readReceipt = card.public('read_receipt', { input: z.null() }, (cx) => cx.lookup(receipt, undefined));
+
 export const convert = card.public('convert', { input: z.string() }, async (cx, pair) => {
   try {
     return await cx.timeout(SECOND, cx.lookup(rate, pair));

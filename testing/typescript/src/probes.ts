@@ -95,6 +95,10 @@ export const faulty = {
   costlyLoop: on('costly_loop', () => {
     for (;;) counter += new Uint8Array(1 << 20).length;
   }),
+  busyWait: on('busy_wait', () => {
+    const until = Date.now() + 10;
+    while (Date.now() < until);
+  }),
   regex: on('regex', () => /^(a+)+$/.test(`${'a'.repeat(60)}b`)),
   memory: on('memory', () => {
     const all: unknown[] = [];

@@ -51,6 +51,9 @@ async function refuseAfter(wait: Promise<unknown>): Promise<void> {
   decline('refused');
 }
 
+const take = wallet.internal('take', { input: z.boolean() }, async (cx, accepts) => (accepts ? void ((await cx.state()).balance += 10n) : decline('no')));
+const takeAll = (cx: Cx, answers: boolean[]) => Promise.all(answers.map((accepts, at) => cx.call(`${cx.key}-${at}`, take, accepts)));
+
 const VAST = { order: 2n ** 70n };
 const PROTO = '__proto__' as string;
 
@@ -61,6 +64,8 @@ export const slips = {
   unawaitedSleep: paying('unawaited_sleep', (cx) => void refuseAfter(cx.sleep(1))),
   lostRace: paying('lost_race', (cx) => Promise.race([cx.sleep(1), refuseAfter(cx.sleep(50))])),
   timedOutHelper: paying('timed_out_helper', (cx) => cx.timeout(1, refuseAfter(cx.sleep(50))).catch(() => undefined)),
+  caughtFirstDecline: paying('caught_first_decline', (cx) => takeAll(cx, [false, true]).catch(() => undefined)),
+  caughtLastDecline: paying('caught_last_decline', (cx) => takeAll(cx, [true, false]).catch(() => undefined)),
   vastInState: paying('vast_in_state', (_, state) => (state.notes = VAST)),
   vastInSend: paying('vast_in_send', (cx) => cx.send('other', credit, VAST)),
   vastInEffect: paying('vast_in_effect', (cx) => cx.effect(wire, VAST, wired)),
@@ -84,6 +89,7 @@ export const slips = {
 export const withNoLocale = wallet.query('with_no_locale', { input: z.null() }, () => [(12).toLocaleString(), 'a'.localeCompare('b')]);
 export const noteProto = paying('note_proto', (_, state) => (state.notes.inner = Object.assign({}, { [PROTO]: 1 })));
 export const giveUp = paying('give_up', (cx) => cx.timeout(1, cx.sleep(50)).catch(() => undefined));
+export const declineAll = paying('decline_all', (cx) => takeAll(cx, [true, false]).catch(() => decline('not all')));
 export const echoes = wallet.public('echoes', { input: z.bigint() }, async (cx, amount) => (await cx.call('other', echo, amount)) === amount);
 export const owe = wallet.public('owe', { input: Debts }, async (cx, debts) => void ((await cx.state()).debts = debts));
 export const balance = wallet.query('balance', { input: z.null(), result: z.object({ balance: z.bigint() }) }, (cx) => cx.state());

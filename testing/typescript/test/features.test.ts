@@ -4,7 +4,7 @@ import { test } from 'node:test';
 import { HOUR, MINUTE, SECOND } from '@twinrun/sdk';
 import { TestKit } from '@twinrun/sdk/testing';
 
-import { add, addToEach, card, convert, hold, later, postInVain, release, send, tick, webhook, whoAmI } from '../src/features';
+import { add, addToEach, card, convert, hold, later, postInVain, readReceipt, release, send, tick, webhook, whoAmI } from '../src/features';
 
 const heldBy = async (kit: TestKit, key: string) => (await kit.state(card, key)).held;
 
@@ -58,6 +58,21 @@ test('a posting that declines is parked', async () => {
   const kit = new TestKit();
   await assert.rejects(kit.invoke('a', postInVain, 'b'), { code: 'pending' });
   assert.match((await kit.parked())[0]?.why ?? '', /a posting cannot decline: no/);
+});
+
+test('a number in an answer matters only if its schema keeps it, and is then never rounded', async () => {
+  const kit = new TestKit();
+  const read = async (field: string) => {
+    await kit.service('receipts', () => ({ text: `{"paid":true,${field}}` }));
+    return kit.invoke('a', readReceipt, null);
+  };
+  const [large, inexact] = [2n ** 70n + 1n, ['1.2e17', '-1e999', '9'.repeat(101)]];
+  for (const number of [large, ...inexact]) {
+    assert.deepEqual(await read(`"count":3,"other":[${number}]`), { paid: true, count: 3n });
+    assert.equal(await read(`"count":${number}`), 'no json');
+  }
+  assert.deepEqual(await read(`"note":[${large}]`), { paid: true, note: [large] });
+  for (const number of inexact) assert.equal(await read(`"note":[${number}]`), 'no json');
 });
 
 test('a lookup is escaped, read by its schema, and can be given up', async () => {

@@ -44,6 +44,7 @@ const reasons: Record<keyof typeof faulty, string> = {
   promiseLoop: `limit of 10000000 steps`,
   caughtLoop: `limit of 10000000 steps${IN_FILE}`,
   costlyLoop: `1024 MiB allocated${IN_FILE}`,
+  busyWait: `limit of \\d+ runtime calls${IN_FILE}`,
   regex: `limit of 10000000 steps${IN_FILE}`,
   memory: `limit of 64 MiB held`,
   smallMemory: `limit of 64 MiB held${IN_FILE}`,

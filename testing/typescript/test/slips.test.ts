@@ -3,7 +3,7 @@ import { test } from 'node:test';
 
 import { TestKit } from '@twinrun/sdk/testing';
 
-import { addEuro, balance, echoes, giveUp, noteProto, owe, wallet, slips, withNoLocale } from '../src/slips';
+import { addEuro, balance, declineAll, echoes, giveUp, noteProto, owe, wallet, slips, withNoLocale } from '../src/slips';
 
 const kit = new TestKit();
 await kit.service('risk', () => ({}));
@@ -16,6 +16,8 @@ const reasons: Record<keyof typeof slips, string> = {
   unawaitedSleep: 'without awaiting cx.sleep',
   lostRace: 'without awaiting cx.sleep',
   timedOutHelper: 'without awaiting cx.sleep',
+  caughtFirstDecline: 'caught a decline from Promise.all',
+  caughtLastDecline: 'caught a decline from Promise.all',
   vastInState: `the state ${VAST}`,
   vastInSend: `a send's input ${VAST}`,
   vastInEffect: `an effect ${VAST}`,
@@ -41,6 +43,11 @@ for (const name of Object.keys(slips) as (keyof typeof slips)[]) {
     assert.equal((await kit.state(wallet, name)).balance, 100n);
   });
 }
+
+test('a decline that is caught from Promise.all may become another', async () => {
+  await assert.rejects(kit.invoke('g', declineAll, null), { code: 'declined', reason: 'not all' });
+  assert.equal((await kit.state(wallet, 'g-0')).balance, 100n);
+});
 
 test('a timeout gives up the call that it was given', async () => {
   await kit.invoke('a', giveUp, null);

@@ -224,6 +224,14 @@ impl Invocation {
         self.halt(ending)
     }
 
+    #[cold]
+    pub fn add_to_failure(&self, more: &dyn Display) {
+        self.halted.set(self.halted.take().map(|halted| match *halted {
+            Ending::Fail { message } => fail(format_args!("{message}{more}")).into(),
+            _ => halted,
+        }));
+    }
+
     /// How it ends after an unwinding. The panic's own line in the log says where in the code that
     /// began, and this says in which invocation.
     #[cold]

@@ -51,6 +51,11 @@ impl Runtime {
         Err(fail(cause).into())
     }
 
+    /// Adds to the message of a failure that is unwinding from one of the runtime's calls.
+    pub fn add_to_failure(&self, more: impl Display) {
+        self.0.add_to_failure(&more);
+    }
+
     #[cold]
     fn answer(&self, result: impl Serialize) -> Ending {
         let (invocation, mut json) = (&*self.0, Vec::new());

@@ -26,6 +26,8 @@ export const writeQuery = op<(pairs: [string, string][]) => string>('writeQuery'
 
 // Handlers, entity types, lookups and effects are passed by their places in `declarations`.
 export const end = op<(ending: 'decline' | 'retry' | 'bad_request', message: string) => never>('end');
+/** The handler may still decline, and fails if it returns. */
+export const barCommit = op<(why: string) => void>('barCommit');
 export const key = op<() => string>('key');
 export const idempotencyKey = op<() => string | undefined>('idempotencyKey');
 export const caller = op<() => string | undefined>('caller');

@@ -123,6 +123,11 @@ impl Session {
         self.seat.unhandled.borrow().first().map(|(_, reason)| self.wrap(*reason))
     }
 
+    /// With the stack trace. If its host has unwound, it is only that.
+    pub fn why_stopped(&self) -> Option<&str> {
+        self.seat.stopped.get().map(String::as_str)
+    }
+
     /// Lets an argument outlive its call.
     pub fn hold(&self, value: Value) -> Value<'_> {
         // SAFETY: the value is this session's.

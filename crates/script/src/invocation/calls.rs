@@ -29,6 +29,7 @@ impl Host for Invocation<'_> {
                 self.error.get_or_init(|| error);
                 return Err(String::new());
             }
+            Op::BarCommit => _ = self.commit_bar.set(first.to_text()?),
             Op::Key => return Ok(session.string(runtime.entity().key())?),
             Op::IdempotencyKey => return Ok(text_if_any(runtime.idempotency_key())?),
             Op::Caller => {

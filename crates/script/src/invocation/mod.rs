@@ -45,6 +45,8 @@ struct Invocation<'a> {
     state: Cell<Option<Value<'a>>>,
     /// Kept here, so that no `catch` can swallow it.
     error: OnceCell<Error>,
+    /// Why the handler fails if it returns.
+    commit_bar: OnceCell<String>,
 }
 
 impl Registered {
@@ -59,8 +61,8 @@ impl Registered {
     pub async fn run(&self, runtime: Runtime) -> Ended {
         let (session, slot) = (self.state.program.session(), StateSlot::default());
         let setting = &Setting { of: self, runtime, session, slot };
-        let (waits, state, error) = Default::default();
-        let invocation = Invocation { setting, waits, state, error };
+        let (waits, state, error, commit_bar) = Default::default();
+        let invocation = Invocation { setting, waits, state, error, commit_bar };
         let returned = match setting.input()? {
             Ok(input) => invocation.drive(input).await,
             Err(why) => Err(why),
@@ -99,6 +101,17 @@ impl Setting<'_> {
             (Kind::Repair, Some(it)) => it.outcome(session, &runtime.repair_input(it)?),
             _ => Ok(runtime.input(clients, |_, text| stored(text))?),
         })
+    }
+}
+
+/// The runtime ends an invocation that passes a limit by unwinding, and does not know where the script was.
+impl Drop for Setting<'_> {
+    fn drop(&mut self) {
+        if std::thread::panicking()
+            && let Some(trace) = self.session.why_stopped()
+        {
+            self.runtime.add_to_failure(self.of.program().traces.locate(trace));
+        }
     }
 }
 
@@ -147,6 +160,9 @@ impl<'a> Invocation<'a> {
     /// Gives the result's text, and leaves the state's in the slot.
     fn finish(&self, result: Value) -> Result<JsonText, String> {
         let Setting { of, session, slot, .. } = self.setting;
+        if let Some(why) = self.commit_bar.get() {
+            return Err(why.clone());
+        }
         self.check_awaited()?;
         if let Some(reason) = session.unhandled_rejection() {
             let reason = Thrown::Value(reason).describe();

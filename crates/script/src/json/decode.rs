@@ -11,10 +11,16 @@ use crate::engine::{Session, Thrown, Value};
 use crate::exports::Export;
 
 pub fn decode<'s>(session: &'s Session, shape: &Shape, text: &[u8]) -> Result<Value<'s>, String> {
-    let text = str::from_utf8(text).map_err(|it| it.to_string())?;
-    let mut from = serde_json::Deserializer::from_str(text);
-    let value = Place { session, shape, depth: 0 }.deserialize(&mut from);
-    value.and_then(|it| from.end().map(|()| it)).map_err(|it| it.to_string())
+    Place { session, shape, depth: 0, takes_any_number: false }.decode(text)
+}
+
+/// Refuses no number. A large integer is a `bigint`, and any other that would be rounded is NaN.
+pub fn decode_any_numbers<'s>(
+    session: &'s Session,
+    shape: &Shape,
+    text: &[u8],
+) -> Result<Value<'s>, String> {
+    Place { session, shape, depth: 0, takes_any_number: true }.decode(text)
 }
 
 #[derive(Clone, Copy)]
@@ -22,9 +28,17 @@ struct Place<'s, 'a> {
     session: &'s Session,
     shape: &'a Shape,
     depth: usize,
+    takes_any_number: bool,
 }
 
 impl<'s, 'a> Place<'s, 'a> {
+    fn decode(self, text: &[u8]) -> Result<Value<'s>, String> {
+        let text = str::from_utf8(text).map_err(|it| it.to_string())?;
+        let mut from = serde_json::Deserializer::from_str(text);
+        let value = self.deserialize(&mut from);
+        value.and_then(|it| from.end().map(|()| it)).map_err(|it| it.to_string())
+    }
+
     fn inner<E: de::Error>(self, shape: &'a Shape) -> Result<Self, E> {
         match self.depth < NESTING {
             true => Ok(Self { shape, depth: self.depth + 1, ..self }),
@@ -49,12 +63,17 @@ impl<'de, 's> DeserializeSeed<'de> for Place<'s, '_> {
     type Value = Value<'s>;
 
     fn deserialize<D: Deserializer<'de>>(self, from: D) -> Result<Value<'s>, D::Error> {
-        if !self.shape.bigint {
+        if !self.shape.bigint && !self.takes_any_number {
             return from.deserialize_any(self);
         }
         // The library would make a float of an integer that has over 64 bits.
         let text = <&RawValue>::deserialize(from)?.get();
-        if text.trim_start_matches('-').bytes().all(|it| it.is_ascii_digit()) {
+        let is_integer = text.trim_start_matches('-').bytes().all(|it| it.is_ascii_digit());
+        if self.takes_any_number && text.parse().is_ok_and(|it: f64| it.abs() > SAFE as f64) {
+            let exact = is_integer.then(|| self.bigint::<D::Error>(text).ok()).flatten();
+            return Ok(exact.unwrap_or(self.session.number(f64::NAN)));
+        }
+        if is_integer && self.shape.bigint {
             return self.bigint(text);
         }
         serde_json::Deserializer::from_str(text).deserialize_any(self).map_err(de::Error::custom)

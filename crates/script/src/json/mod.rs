@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
-pub use self::decode::decode;
+pub use self::decode::{decode, decode_any_numbers};
 pub use self::encode::{Purpose, encode};
 
 /// The largest integer that a `number` holds, along with all below it.

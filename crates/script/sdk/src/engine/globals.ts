@@ -1,5 +1,6 @@
 // Points the language's own clock and random numbers at the recorded ones, and bars what cannot be recorded.
 
+import { Declined } from '../endings.js';
 import * as host from '../host.js';
 import * as web from './web.js';
 
@@ -31,6 +32,14 @@ Object.assign(globalThis, web, bar(['fetch', 'WebSocket', 'XMLHttpRequest'], OUT
 for (const name of ['Atomics', 'SharedArrayBuffer']) Reflect.deleteProperty(globalThis, name);
 // Its setter would swallow `record[key] = value` for that one key.
 Reflect.deleteProperty(Object.prototype, '__proto__');
+
+// The other calls in it have committed, and a `catch` would not know of them.
+const all = Promise.all.bind(Promise);
+Promise.all = (values: Iterable<unknown>) =>
+  all(values).catch((thrown: unknown) => {
+    if (thrown instanceof Declined) host.barCommit('the handler caught a decline from Promise.all, which does not undo its other calls; use Promise.allSettled');
+    throw thrown;
+  });
 
 /** The engine's method would ignore a locale and its options, such as a time zone. They are its arguments from `first` on. */
 function barLocales(prototype: object, name: string, first = 0): void {
