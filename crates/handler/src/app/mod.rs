@@ -208,6 +208,11 @@ impl App {
         self
     }
 
+    #[doc(hidden)]
+    pub fn prepares_threads(&self) -> bool {
+        !self.0.preparations.is_empty()
+    }
+
     /// Like [`Self::handler`], for names that a user has given at run time.
     #[doc(hidden)]
     pub fn try_handler<T: StateType>(

@@ -13,7 +13,7 @@ use twinrun_net::{Batcher, Due, Sender};
 use twinrun_proto::worker::{FromWorker, ToWorker};
 use twinrun_proto::{Moment, Now};
 
-use super::pool::{Held, Pool};
+use super::pool::{Held, Pool, Waking};
 
 /// Runs that wait on a thread which another has held for this long may be handed back to their keepers.
 pub const HELD: Duration = Duration::from_millis(100);
@@ -54,8 +54,8 @@ pub struct Calls {
 }
 
 impl Front {
-    pub fn new(frontend: Frontend, cores: u16) -> Self {
-        let pools = [0, Pool::SIZE].map(|first| Pool::new(first, cores));
+    pub fn new(frontend: Frontend, cores: u16, waking: Waking) -> Self {
+        let pools = [0, Pool::SIZE].map(|first| Pool::new(first, cores, waking));
         let (keepers, listener, read_at, tasks, is_watched, time_in_handlers) = Default::default();
         Self { frontend, pools, keepers, listener, read_at, tasks, is_watched, time_in_handlers }
     }

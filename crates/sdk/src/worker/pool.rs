@@ -21,11 +21,8 @@ use super::cost::Spent;
 use super::thread_time;
 use super::watchdog::Pulse;
 
-/// A handler that takes this long is worth another thread's waking for the next.
-const COSTLY: Duration = Duration::from_micros(100);
-/// Threads that share cheap runs contend for the queue, so each must have this much of them to do,
-const WORK_PER_THREAD: Duration = Duration::from_millis(10);
-/// and a handler must take this long for each thread besides the first.
+/// Threads that share cheap runs contend for the queue, so a handler must take this long for each
+/// thread besides the first.
 const COST_PER_THREAD: Duration = Duration::from_micros(10);
 /// A run is slow if it computes for this long, or blocks.
 const SLOW: Duration = Duration::from_millis(2);
@@ -36,10 +33,37 @@ const WARY_FOR: Duration = Duration::from_secs(5);
 /// How many threads slow runs may hold before other work has to wait for one.
 const SLOW_THREADS: usize = 16;
 
+/// What makes another thread worth its waking.
+#[derive(Clone, Copy)]
+pub struct Waking {
+    /// A handler that takes this long is costly, and the next gets another thread.
+    costly: Duration,
+    /// Each thread that shares cheaper runs must have this much of them to do.
+    work_per_thread: Duration,
+}
+
+impl Waking {
+    pub const BARE_THREAD: Self =
+        Self { costly: Duration::from_micros(100), work_per_thread: Duration::from_millis(10) };
+    /// A script's engine fills a core's cache, so a thread that has slept takes several times as long
+    /// over its first runs. If those passed for costly, each would wake another cold thread.
+    pub const WITH_ENGINE: Self = Self { costly: SLOW, work_per_thread: SLOW };
+
+    /// How many threads should be at work on so many queued runs, each of this cost.
+    fn threads_for(self, runs: usize, cost: Duration, cores: usize) -> usize {
+        if cost >= self.costly {
+            return cores;
+        }
+        let needed = (cost * runs as u32).div_duration_f32(self.work_per_thread);
+        cores.min(1 + needed.min(cost.div_duration_f32(COST_PER_THREAD)) as usize)
+    }
+}
+
 pub struct Pool {
     /// The ID of the first thread's executor. The others' follow it.
     first: u16,
     cores: usize,
+    waking: Waking,
     /// Each with when it arrived.
     queue: VecDeque<(Moment, Batch)>,
     queued_runs: usize,
@@ -115,10 +139,21 @@ impl Pool {
     /// The most threads that a pool can have.
     pub const SIZE: u16 = 1 << 10;
 
-    pub fn new(first: u16, cores: u16) -> Self {
+    pub fn new(first: u16, cores: u16, waking: Waking) -> Self {
         let (queue, queued_runs, threads, asleep, cost, wary_until) = Default::default();
         let (cores, is_starting) = (cores.into(), false);
-        Self { first, cores, queue, queued_runs, threads, asleep, is_starting, cost, wary_until }
+        Self {
+            first,
+            cores,
+            waking,
+            queue,
+            queued_runs,
+            threads,
+            asleep,
+            is_starting,
+            cost,
+            wary_until,
+        }
     }
 
     pub fn queue(&mut self, now: Moment, batch: Batch) {
@@ -142,8 +177,7 @@ impl Pool {
     /// The next run and whether it is the last of its batch, unless enough threads are at work.
     #[inline]
     pub fn take_work(&mut self) -> Option<(Work, bool)> {
-        let wanted = || threads_for(self.queued_runs, self.cost, self.cores);
-        if self.awake() > 1 && self.active() > wanted() {
+        if self.awake() > 1 && self.active() > self.wanted() {
             return None;
         }
         let (_, batch) = self.queue.front_mut()?;
@@ -217,7 +251,7 @@ impl Pool {
     }
 
     pub fn is_costly(&self) -> bool {
-        self.cost >= COSTLY
+        self.cost >= self.waking.costly
     }
 
     pub fn is_at_rest(&self) -> bool {
@@ -278,10 +312,12 @@ impl Pool {
         (executor, self.slot(executor).thread.clone())
     }
 
+    fn wanted(&self) -> usize {
+        self.waking.threads_for(self.queued_runs, self.cost, self.cores)
+    }
+
     fn needs_help(&self) -> bool {
-        self.queued_runs > 0
-            && self.active() < threads_for(self.queued_runs, self.cost, self.cores)
-            && self.queued_runs > self.free()
+        self.queued_runs > 0 && self.active() < self.wanted() && self.queued_runs > self.free()
     }
 
     /// How many threads are awake and in no run, and so are about to take one.
@@ -317,23 +353,22 @@ impl Pool {
     }
 }
 
-/// How many threads should be at work on so many queued runs, each of this cost.
-fn threads_for(runs: usize, cost: Duration, cores: usize) -> usize {
-    if cost >= COSTLY {
-        return cores;
-    }
-    let needed = (cost * runs as u32).div_duration_f32(WORK_PER_THREAD);
-    cores.min(1 + needed.min(cost.div_duration_f32(COST_PER_THREAD)) as usize)
-}
-
 #[test]
 fn threads_follow_the_work_that_is_queued() {
     let (cheap, costly) = (Duration::from_micros(50), Duration::from_millis(1));
+    let threads_for = |runs, cost, cores| Waking::BARE_THREAD.threads_for(runs, cost, cores);
     assert_eq!(threads_for(1_000_000, cheap / 10, 32), 1);
     assert_eq!(threads_for(100, cheap, 32), 1);
     assert_eq!(threads_for(500, cheap, 32), 3);
     assert_eq!(threads_for(500, cheap, 2), 2);
     assert_eq!(threads_for(1, costly, 32), 32);
+}
+
+#[test]
+fn a_cold_engines_runs_wake_no_more_threads_than_the_queue_needs() {
+    let cold = Duration::from_micros(300);
+    assert_eq!([3, 30].map(|runs| Waking::WITH_ENGINE.threads_for(runs, cold, 32)), [1, 5]);
+    assert_eq!(Waking::WITH_ENGINE.threads_for(1, SLOW, 32), 32);
 }
 
 #[test]
@@ -344,7 +379,8 @@ fn a_run_is_slow_if_it_computes_or_blocks_and_not_if_it_waits_for_a_core() {
         ([used(9000), used(10_000)], true),
         ([used(9000), None], true),
     ] {
-        let (mut pool, watchdog) = (Pool::new(0, 1), super::watchdog::Watchdog::new(0));
+        let (mut pool, watchdog) =
+            (Pool::new(0, 1, Waking::BARE_THREAD), super::watchdog::Watchdog::new(0));
         pool.add(std::thread::current(), watchdog.watch(Duration::MAX));
         pool.note_started();
         pool.note_running(ExecutorId(0), Moment(0), None);
@@ -359,8 +395,9 @@ fn a_run_is_slow_if_it_computes_or_blocks_and_not_if_it_waits_for_a_core() {
 
 #[test]
 fn a_thread_that_is_still_starting_is_not_at_work_and_holds_back_the_next() {
-    let (mut pool, watchdog) = (Pool::new(0, 8), super::watchdog::Watchdog::new(0));
-    pool.cost = COSTLY;
+    let (mut pool, watchdog) =
+        (Pool::new(0, 8, Waking::BARE_THREAD), super::watchdog::Watchdog::new(0));
+    pool.cost = pool.waking.costly;
     for started in 0..3 {
         assert_eq!(pool.vacancy(), Some(ExecutorId(started)));
         pool.add(std::thread::current(), watchdog.watch(Duration::MAX));

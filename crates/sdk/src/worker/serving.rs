@@ -20,6 +20,7 @@ use twinrun_proto::{Moment, Now};
 use super::cost::CostMeter;
 use super::effects::Effects;
 use super::front::{Calls, Front, runs_turns};
+use super::pool::Waking;
 use super::run_clock::RunClock;
 use super::watchdog::{Pulse, Watchdog};
 use crate::Allocator;
@@ -66,7 +67,9 @@ impl Shared {
     pub fn new(setting: Setting) -> std::io::Result<Self> {
         let frontend =
             Frontend::new(setting.identity, setting.cores, setting.node.faults().clone());
-        let front = Mutex::new(Front::new(frontend, setting.cores));
+        let waking =
+            if setting.app.prepares_threads() { Waking::WITH_ENGINE } else { Waking::BARE_THREAD };
+        let front = Mutex::new(Front::new(frontend, setting.cores, waking));
         Ok(Self { setting, front, links: Poller::new()?, bell: Notify::new() })
     }
 
