@@ -32,6 +32,21 @@ A study with a prototype compared four designs. Its figures are microseconds for
 - **Checking a value without decoding its text.** We encoded it before and after the schema, and thought the prototype's decoding needless. An independent tester (a model) committed a `bigint` of 70 bits under `z.unknown()`, which the decoder refuses, and the entity was then unreadable. One more rule in the encoder would have cured that case, but not a refinement that depends on the order of keys. A write now reads its own text as the next invocation will.
 - **Letting a handler return before its reads had ended,** as Rust drops them. A promise is eager, so a forgotten `await` on a helper that first read shared data lost the helper's debit, and the credit committed. Now every pending call fails the handler. We could have run them to their end instead, but then the calls that a failed `Promise.all` leaves behind would commit. A timeout gives up only the promise that it was handed, as the engine cannot tell which calls stand behind another.
 - **Some writes never reached the encoder.** The setter of `__proto__` swallowed them, so it is removed. An array's other keys and an object's symbols were not visited, and are now refused.
+- **Refusing a service's whole answer for one number.** The decoder refused an integer of over 64 bits, or a float past 2^53, before the schema could drop its field. An independent tester (a model) showed that a `judge` then saw no `json`, and so no payment. Such an answer is now decoded again, with a `bigint` or NaN in that place, and has no `json` only if the schema refuses or keeps the NaN. Skipping the fields that the shape does not name would have hidden them from a strict schema.
+- **Leaving a caught `Promise.all` to the rule for pending calls.** The handler failed if the first call declined. If the last did, the others' credits committed with no debit. Rust's `try_join_all` has the same trap when its error is ignored, and its guide now says so. Running every call before any is settled would have made both orders commit the credit. So `Promise.all` notes a decline that passes through it, and the handler may then only decline.
+- **The runtime's limits gave no line,** as they unwind past the code that reads a stack trace. The script's side now adds the trace to the failure on the way.
+
+## The heaps of waiting invocations
+
+Each may keep 64 MiB, and nothing bounds their sum. Fifty leaking handlers that await thus restart their workers, as Rust ones would. `known-issues.test.ts` shows it. We found no simple rule that is sound:
+
+| Rule | Why not |
+| --- | --- |
+| Fail the largest when the sum is too high | The sum depends on a worker's load, so copies would end differently. |
+| Start no run meanwhile | Those that have started still grow. |
+| Resume only the largest meanwhile | The player takes a handler that does not go on after its event for one that has diverged. A handler that sleeps would also hold up all others. |
+| Drop a heap, and replay its tape later | This is sound, but the player would have to restart a run at its host's wish. It is the likeliest cure. |
+| A lower limit at each wait | It bounds no sum. The heap also knows only its highest mark, so a handler that had once read a large value would fail. |
 
 ## Figures
 
@@ -52,6 +67,24 @@ Copying pages at their first write changed neither count nor time. Together with
 - **Divergence.** A million invocations of the `sound` handlers in `testing/typescript/src/probes.ts`, on six worker processes, all committed at their first attempt. 30,000 or so overflowed their stacks, and each of the 250,385 that counted in a module's variable counted 1.
 - **The build.** QuickJS adds 15 processor seconds at `-O1` to the quick profile, beside the Rust of `crates/script` and five small crates.
 - **Rewinding.** 1,500 random programs gave the same in rewound engines as in fresh ones.
+
+## Whole workers
+
+On a quiet host of 32 cores, 15 workers of a release build committed at most 29,000 `halvard` calls a second. They spent 730 µs on each, against Rust's 38, and 2,000 µs at 10,000 a second. The copies of a call cost about 150.
+
+- **The engine fills a core's cache.** Of the ledger's 922 pages, a transfer writes 49 and an authorization 82. A rewind copies all that any has written, which with their originals is about 800 KB. In a worker's profile, that copying was 18 to 20%, the kernel 20%, and the interpreter's loop 9%. Page faults and `mprotect` were about 1%, and saving waiting invocations 2%.
+- **Cold threads passed for costly handlers.** From 100 µs a step, the pool wakes a thread for each run, up to the number of cores, and writes each report at once. A cold engine passes that mark, and each thread that is woken is cold too. On a crowded host, workers had about 30 threads and spent 0.56 ms on a call. With `TWINRUN_THREADS=1` they spent 0.41.
+- **So a worker with a script wakes a thread only for each 2 ms of queued work.** Rust's 10 ms would not do, as keepers take workers for full at 5. A worker with no script is as before.
+
+| Six workers, without LTO, at a load of 200 | Before | After |
+| --- | --- | --- |
+| Workers' ms for a call, at 2,000 a second | 0.94, 0.99 | 0.96, 0.88 |
+| Their MB | 1,005, 900 | 723, 769 |
+| Their ms at 4,000 a second, mostly overloaded | 1.63, 0.62 | 0.67, 0.54 |
+
+That host stalled for seconds, and the queues then called for threads under either rule. So these runs show less memory, and no clear gain in time.
+
+We did not build two other ideas. Finding the written pages anew takes 1.0 to 1.4 ms of faults, but only once in 16,384 rewinds, so spreading it out would gain little. Placing the written objects side by side would shrink the rewind most, but QuickJS serves them from arenas of its own.
 
 ## What is left
 
