@@ -111,7 +111,15 @@ impl Tables {
 
     pub(crate) fn warm_ids(&mut self, ids: impl Iterator<Item = IdRef>) {
         let [mut undated, mut dated] = <[SmallVec<[u64; 2 * WARM_KEYS]>; 2]>::default();
-        ids.for_each(|id| if id.date.is_some() { &mut dated } else { &mut undated }.push(id.hash));
+        for id in ids {
+            if id.date.is_some() {
+                dated.push(id.hash);
+                // A new dated key is looked for in the other table too.
+                undated.push(self.without_date(&id).hash);
+            } else {
+                undated.push(id.hash);
+            }
+        }
         for (table, hashes) in [(Table::Ids, &undated), (Table::DatedIds, &dated)] {
             if !hashes.is_empty() {
                 self.warm_hashed(table, hashes);
