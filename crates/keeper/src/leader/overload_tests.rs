@@ -171,6 +171,23 @@ fn only_a_caller_who_is_being_refused_has_no_other_burst_absorbed() {
 }
 
 #[test]
+fn a_line_that_stands_beside_a_refused_caller_is_cut_but_a_burst_there_is_served() {
+    let refused_of_second = |burst: usize, each: usize| {
+        let mut shard = Shard::new();
+        shard.offer(3 * STARTS_IN_A_FLUSH, 2 * OVERLOAD_AFTER);
+        let refused_before = shard.refused_late;
+        (0..burst).for_each(|_| shard.call(2, "deposit", 0).unwrap());
+        for _ in 0..3 * OVERLOAD_AFTER.div_duration_f64(FLUSHES_APART) as usize {
+            (0..each).for_each(|_| _ = shard.call(2, "deposit", 0));
+            shard.offer(3 * STARTS_IN_A_FLUSH, FLUSHES_APART);
+        }
+        shard.refused_late - refused_before
+    };
+    assert_eq!(refused_of_second(35 * STARTS_IN_A_FLUSH, 0), 0);
+    assert!(refused_of_second(15 * STARTS_IN_A_FLUSH, STARTS_IN_A_FLUSH) > 0);
+}
+
+#[test]
 fn a_key_is_not_looked_up_for_a_call_that_an_overload_leaves_no_room_for() {
     let mut shard = Shard::new();
     let is_full = |shard: &mut Shard, before_it| {

@@ -137,7 +137,11 @@ impl WaitingCalls {
     }
 
     fn cut_overloaded_lines(&mut self, now: Moment, queues: &Queues, budget: &Budget) {
-        let shard = Window { calls: calls_in(budget), has_stalled: budget.load.has_stalled() };
+        let shard = Window {
+            calls: calls_in(budget),
+            has_stalled: budget.load.has_stalled(),
+            is_refusing: budget.load.is_refusing(now),
+        };
         for (line, length) in Vec::from_iter(self.lines.lengths()) {
             let first = self.lines.look_at(line).1.and_then(|slot| queues.open.get(*slot));
             let waited = first.map_or(Duration::ZERO, |call| now - call.arrived);

@@ -100,6 +100,11 @@ impl Load {
         self.has_stalled
     }
 
+    /// Whether a call has lately been refused for an overload of the whole shard.
+    pub fn is_refusing(&self, now: Moment) -> bool {
+        now < self.refuses_until
+    }
+
     /// What this shard's senders should hear, as it cannot refuse their sends.
     pub fn news_for_senders(&self) -> Option<Pressure> {
         Some(self.late_for).filter(|it| *it != Pressure::None)
@@ -179,7 +184,7 @@ impl Load {
 
     /// A passing stall must not leave a busy shard less than it needs for its usual rate.
     fn floor(&self, now: Moment, pressure: Pressure) -> usize {
-        let is_lowered = pressure != Pressure::None && now < self.refuses_until;
+        let is_lowered = pressure != Pressure::None && self.is_refusing(now);
         let divisor = if is_lowered { TIGHT_FLOOR_DIVISOR } else { FLOOR_DIVISOR };
         let span = (self.late_after * 2 / 3).min(LATE / 2);
         let usual = self.per_window * span.div_duration_f64(LOAD_WINDOW);
