@@ -110,6 +110,7 @@ Each file is named after its symptom.
 - [One path for everything that leaves a shard](design/proofs.md)
 - [The Python and TypeScript clients under load](design/python-and-typescript-clients.md)
 - [Queues and stalls on one host](design/queues-and-stalls.md)
+- [Slow spells, and lines that stand](design/slow-spells.md)
 - [Queries](design/queries.md)
 - [Listings and exports of states](design/listings.md)
 - [Reads](design/reads.md)
