@@ -84,6 +84,9 @@ On a quiet host of 32 cores, 15 workers of a release build committed at most 29,
 
 That host stalled for seconds, and the queues then called for threads under either rule. So these runs show less memory, and no clear gain in time.
 
+A copy's own profile is flat, apart from the rewind's 20%. Two small changes were kept. Wrapping an encoded text with one parse, and not two, saved 1.0% of a deposit's instructions and 0.9% of a transfer's. With no wrapping of a request's parts, which are only checked, an authorization saved 3.2% in all.
+Without LTO, the three copies now take 135,183, 182,720 and 393,809 instructions, against Rust's 12,636, 18,517 and 40,753. Their worst times in three runs were 22, 20 and 61 µs. Callgrind survives the heap's faults only with `--px-default` and `--px-file-backed` set to `allregs-at-mem-access`.
+
 We did not build two other ideas. Finding the written pages anew takes 1.0 to 1.4 ms of faults, but only once in 16,384 rewinds, so spreading it out would gain little. Placing the written objects side by side would shrink the rewind most, but QuickJS serves them from arenas of its own.
 
 ## What is left

@@ -100,7 +100,7 @@ pub fn show(value: Value) -> Result<JsonText, String> {
 }
 
 fn canonical(text: Vec<u8>) -> JsonText {
-    twinrun_proto::json::decode(&text).expect("the encoder writes JSON")
+    serde_json::from_slice(&text).expect("the encoder writes JSON")
 }
 
 /// What an upgrade, or a migration from this schema, makes of a stored text.

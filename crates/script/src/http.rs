@@ -4,6 +4,7 @@ use twinrun_handler::http::{HttpRequest, HttpResponse};
 
 use crate::engine::{Kind, Session, Thrown, Value};
 use crate::form::{Form, show};
+use crate::json::{Purpose, encode};
 
 const PARTS: [&str; 7] = ["method", "path", "segments", "query", "headers", "json", "body"];
 
@@ -68,7 +69,7 @@ fn text(what: &str, value: Value) -> Result<String, String> {
     if !matches!(value.kind(), Kind::String | Kind::Number(_) | Kind::BigInt(_) | Kind::Bool(_)) {
         return Err(format!("a request's {what} must be a string, a number or a boolean"));
     }
-    show(value).map_err(|why| format!("a request's {what} is bad: {why}"))?;
+    encode(value, Purpose::Showing).map_err(|why| format!("a request's {what} is bad: {why}"))?;
     Ok(value.to_text()?)
 }
 

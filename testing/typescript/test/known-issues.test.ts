@@ -41,6 +41,6 @@ test('the heaps of waiting invocations still add up, and restart a worker', { ti
   assert.ok(!hasRestarted());
 
   const caller = start('invoke', 'shed/all', 'fill', '--wait', '120');
-  while (caller.exitCode === null && !hasRestarted()) await setTimeout(100);
+  while (caller.exitCode !== 0 && !hasRestarted()) await setTimeout(100, null, { signal: t.signal });
   assert.throws(() => assert.ok(!hasRestarted(), 'exhausted memory fails no worker'), /fails no worker/);
 });
