@@ -40,8 +40,8 @@ pub struct Window {
 impl Growth {
     /// Takes the line's length at the end of a window, and how long its first call has waited.
     pub fn is_overload(&mut self, length: usize, waited: Duration, shard: Window) -> bool {
-        // The wait in a burst, or in a line that has had no turn, grows with the clock.
-        let moves = waited < std::mem::replace(&mut self.waited, waited) + LOAD_WINDOW;
+        // The wait in a burst, or in a line that has had no turn, grows nearly as fast as the clock.
+        let moves = waited < std::mem::replace(&mut self.waited, waited) + LOAD_WINDOW / 2;
         let stands = shard.is_refusing && !shard.has_stalled && moves && waited >= LATE;
         if !(self.sets_record(length, shard.calls) || stands) {
             return false;

@@ -188,6 +188,19 @@ fn a_line_that_stands_beside_a_refused_caller_is_cut_but_a_burst_there_is_served
 }
 
 #[test]
+fn a_burst_that_takes_a_while_to_arrive_beside_a_refused_caller_is_served() {
+    let mut shard = Shard::new();
+    shard.offer(3 * STARTS_IN_A_FLUSH, 2 * OVERLOAD_AFTER);
+    let refused_before = shard.refused_late;
+    for _ in 0..10 {
+        (0..4 * STARTS_IN_A_FLUSH).for_each(|_| shard.call(2, "deposit", 0).unwrap());
+        shard.offer(3 * STARTS_IN_A_FLUSH, FLUSHES_APART);
+    }
+    shard.offer(3 * STARTS_IN_A_FLUSH, 3 * OVERLOAD_AFTER);
+    assert_eq!(shard.refused_late, refused_before);
+}
+
+#[test]
 fn a_key_is_not_looked_up_for_a_call_that_an_overload_leaves_no_room_for() {
     let mut shard = Shard::new();
     let is_full = |shard: &mut Shard, before_it| {
@@ -207,7 +220,8 @@ fn calls_to_large_states_wait_and_are_refused_by_their_bytes_while_others_pass()
     while (0..20).all(|_| shard.call(1, "pay", BATCH_BYTES / 4).is_ok()) {
         shard.flush();
     }
-    assert!(shard.env.now.moment - Moment(0) >= OVERLOAD_AFTER);
+    let refused_after = shard.env.now.moment - Moment(0);
+    assert!((OVERLOAD_AFTER..2 * OVERLOAD_AFTER).contains(&refused_after), "{refused_after:?}");
     let started = shard.budget.in_use(Class::Call).count;
     shard.call(1, "pay", 0).unwrap();
     assert_eq!(shard.budget.in_use(Class::Call).count, started + 1);
