@@ -117,6 +117,14 @@ impl Site {
         }
     }
 
+    /// Repeats a call until it commits. A keeper with little memory refuses calls while its disk is behind.
+    #[track_caller]
+    pub fn insist(&self, target: &str, key: &str, input: Value) {
+        let call = || self.client.invoke::<Value>(invocation(target, key, input.clone()));
+        let ended = self.runtime.block_on(twinrun_bench::load::insist(call));
+        assert!(matches!(ended, Ok(Ended::Committed(_))), "{target} ended as {ended:?}");
+    }
+
     /// Repeats a call whose key is known to have run in lost commits, and so must never run again.
     #[track_caller]
     pub fn repeat_in_vain(&self, target: &str, key: &str, input: Value) {

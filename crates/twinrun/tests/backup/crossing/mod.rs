@@ -79,7 +79,7 @@ fn an_eviction_of_every_state_and_then_a_split() {
     // These take the room several times over. They shrink again, so that exports stay quick.
     for bytes in [250_000, 0] {
         for nth in 0..400 {
-            site.invoke(&format!("account/ballast-{nth} pad"), &bytes.to_string(), json!(bytes));
+            site.insist(&format!("account/ballast-{nth} pad"), &bytes.to_string(), json!(bytes));
         }
     }
     (0..4).for_each(|shard| site.halve(shard));
