@@ -26,7 +26,24 @@ Its own parent does ask it, once that has been filled again. But that parent's l
 
 The simulator used to hold the half transfers to the lines' counts. Under this line it now requires that the payer or the payee is an entity that the child has kept, which it reads from the disks.
 
-**What is left.** If the grandchild is not asked, the first shard's feed has no gap, and a reader is refused only at the gap of the first child. By reading, it could get a commit before that which a cut-off leader logged and the grandchild never had.
-A script of that did not show it with any of 20 seeds. In the one that was traced, the salvage asked the grandchild after all.
-
 **Tests.** `a_half_transfer_is_listed_although_no_view_shows_that_the_grandchild_has_its_slots` and `a_half_transfer_is_listed_although_no_view_shows_that_the_grandchild_has_started`.
+
+## The feed gave an undone commit
+
+If the grandchild was not asked, the first shard's feed had no gap. It gave a debit that a cut-off leader had logged, and that the grandchild never had.
+
+A script of that passed with 20 seeds, and so it was long known only from reading. Its surviving keeper led the directory, and logged the grandchild's start without committing it. The recovery committed that entry, so the salvage asked after all.
+Once that keeper is cut off from the directory 3 s earlier, the script shows the bug.
+
+**Fix.** The roll call shows what no view does: that the grandchild has slots. So `recover` refuses a shard that still has those slots' rows, until every keeper's view shows that the grandchild has started.
+The operator recovers the directory and the grandchild first, which then reports its split. A grandchild with no slots has kept nothing, and holds nobody up.
+
+| Not chosen | Why |
+| --- | --- |
+| Let the salvage wait for every grandchild | One with no log starts only after its parent has slots, which waits for the salvage. Only the roll call tells the two apart. |
+| Take a grandchild that cannot be asked to have kept its rows | It takes a new step in the log, and expires cursors at commits that stand. |
+| Have `recover` write the start into the view | Two views would have one version, and a directory that has a leader takes no view from it. |
+
+**Cost.** One more `recover`, if the disks were lost just as a split of a split's child ended.
+
+**Tests.** `the_feed_gives_no_commit_that_an_unknown_grandchild_never_had`, `a_shard_is_not_recovered_while_its_unknown_grandchild_has_no_leader`, and the planted `salvage-unknown-heir`.

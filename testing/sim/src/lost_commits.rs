@@ -269,13 +269,18 @@ impl Cluster {
         Ok(halves)
     }
 
-    /// A transfer that was declined in the unproven end of the surviving log has expired. So may any of that
-    /// time which has no outcome, and the audit holds the books to having no commit of it.
+    /// A transfer that was declined in the unproven end of a log has expired, if its shard has lost most of its
+    /// disks. So may any of that time and shard which has no outcome, and the audit holds the books to having
+    /// no commit of it.
     fn expect_revoked_denials(&mut self, time: std::ops::Range<u64>) {
+        let may_be_revoked = |call: &&Call| {
+            let is_revoking = |shard| self.record.revoking_shards.contains(&shard);
+            time.contains(&call.sent)
+                && self.owners_of(&Self::account(&call.account)).any(is_revoking)
+        };
         let calls = &self.record.history.calls;
-        let mut keys = BTreeSet::from_iter(
-            calls.iter().filter(|it| time.contains(&it.sent)).map(|it| it.key.clone()),
-        );
+        let mut keys =
+            BTreeSet::from_iter(calls.iter().filter(may_be_revoked).map(|it| it.key.clone()));
         calls.iter().filter(|it| it.answer.is_final()).for_each(|it| _ = keys.remove(&it.key));
         self.record.note_lost_calls(|call| keys.contains(&call.key));
     }

@@ -55,6 +55,8 @@ pub(crate) struct Record {
     >,
     /// Each shard that a recovery took back to before a split, with a child that already had its slots.
     pub undone_splits: BTreeSet<[twinrun_proto::ShardId; 2]>,
+    /// The shards that were recovered without most of their disks, and so may take denials back.
+    pub revoking_shards: BTreeSet<twinrun_proto::ShardId>,
     /// How many shards the last recovery knew of, until a search for half-done calls has followed it.
     pub shards_to_search: Option<u16>,
     /// The forced campaigns of two voters beside an empty disk. They lose nothing, and so excuse no loss.

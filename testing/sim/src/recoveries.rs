@@ -27,10 +27,20 @@ const ANSWER_WITHIN: Patience = Patience::insisting(Duration::from_secs(1));
 
 impl Cluster {
     /// Recovers those of these shards that have no leader, and names each keeper that is down as gone.
+    /// If it is told to recover others first, it does so.
     pub fn recover_shards(&mut self, shards: &[ShardId]) -> Result<(), Refusal> {
         let mut down = self.keepers();
         down.retain(|keeper| !self.world.process(*keeper).is_alive());
-        let plan = self.plan_recovery(shards, &down)?;
+        let mut plan = self.plan_recovery(shards, &down);
+        if let Err(Refusal::UnknownHeir { heir, .. }) = plan {
+            let first = self.plan_recovery(&[ShardId::DIRECTORY, heir], &down)?;
+            self.order_recovery(&first);
+            self.run_until(PATIENCE_OF_A_STEP, |it| {
+                it.views().all(|it| it.started_shards() > heir.0)
+            });
+            plan = self.plan_recovery(shards, &down);
+        }
+        let plan = plan?;
         self.order_recovery(&plan);
         Ok(())
     }
@@ -86,11 +96,16 @@ impl Cluster {
 
     /// Whether this line is about a split that a recovery has undone, and its child has kept the entity.
     pub(crate) fn is_kept_under(&self, line: &ParkedSend, entity: &Entity) -> bool {
+        let is_child = |it| self.record.undone_splits.contains(&[line.id.stream.to, it]);
+        line.reason.contains(UNDONE_SPLIT) && self.owners_of(entity).any(is_child)
+    }
+
+    /// Its shard, and then that one's ancestors.
+    pub(crate) fn owners_of(&self, entity: &Entity) -> impl Iterator<Item = ShardId> {
         let view = self.newest_view();
-        let parent = |shard: &ShardId| view.slots.origin_of(*shard).map(|(parent, _)| parent);
-        let mut owners = std::iter::successors(Some(view.shard_of(entity)), parent);
-        line.reason.contains(UNDONE_SPLIT)
-            && owners.any(|it| self.record.undone_splits.contains(&[line.id.stream.to, it]))
+        std::iter::successors(Some(view.shard_of(entity)), move |shard| {
+            view.slots.origin_of(*shard).map(|(parent, _)| parent)
+        })
     }
 
     /// Ends a recovery, once every shard serves, and lets undated keys and payouts go with no look at the bank's records.
@@ -125,6 +140,8 @@ impl Cluster {
         if shards.is_some() {
             self.record.purses.note_loss();
         }
+        let revoking = plan.shards.iter().filter(|it| it.order.lacks_majority);
+        self.record.revoking_shards.extend(revoking.map(|it| it.order.shard));
         plan.asks().for_each(|ask| _ = self.ask(ANSWER_WITHIN, [question(ask)]));
     }
 

@@ -48,9 +48,13 @@ impl Plan {
             check_attendance(roll, &view)?;
         }
         let shards = stopped.into_iter().map(|shard| plan_shard(roll, &view, shard));
-        let shards = shards.collect::<Result<_, _>>()?;
+        let shards: Vec<_> = shards.collect::<Result<_, _>>()?;
         let behind = roll.counted().filter(|(_, it)| it.view.version < view.version);
-        let behind = behind.filter(|_| is_stopped(ShardId::DIRECTORY)).map(|it| it.0).collect();
+        let behind: Vec<_> =
+            behind.filter(|_| is_stopped(ShardId::DIRECTORY)).map(|it| it.0).collect();
+        let staying = roll.counted().filter(|(keeper, _)| !behind.contains(keeper));
+        let known = staying.map(|(_, it)| it.view.started_shards()).min().unwrap_or_default();
+        shards.iter().try_for_each(|it| check_heirs(roll, &view, known, it.order.shard))?;
         let has_log =
             |shard: &ShardId| roll.replicas(*shard).any(|it| it.1.lineage.last().index > 0);
         let counts = view.shards().filter(has_log).map(|it| it.0 + 1);
@@ -160,6 +164,24 @@ fn plan_shard(roll: &RollCall, view: &View, shard: ShardId) -> Result<ShardPlan,
     let lacks_majority = disks < replica.membership.quorum().majority();
     let order = RecoveryOrder { shard, source: end, voters, lacks_majority };
     Ok(ShardPlan { source, order, begins_empty })
+}
+
+/// A salvage asks the descendants of its shard's children what they have kept, but only those that its
+/// leader's view shows as started. Every keeper's view shows so many shards as that: `known`.
+fn check_heirs(roll: &RollCall, view: &View, known: u16, shard: ShardId) -> Result<(), Refusal> {
+    let map = view.slots.clone().with_split(view.split());
+    let parent = |shard: &ShardId| map.origin_of(*shard).map(|(parent, _)| parent);
+    let kept = best(roll, shard).and_then(|(_, it)| it.kept);
+    let is_heir = |heir: &ShardId| {
+        let has_slots =
+            |it: &ReplicaReport| it.layout.as_ref().is_some_and(|it| it.owned.is_some());
+        let Some((from, given)) = map.origin_of(*heir) else { return false };
+        std::iter::successors(parent(&from), parent).any(|it| it == shard)
+            && kept.is_none_or(|kept| kept.has_offset(given.first))
+            && best(roll, *heir).is_some_and(|(_, it)| it.is_replaying || has_slots(it))
+    };
+    let unknown = (known..map.count()).map(ShardId).find(is_heir);
+    unknown.map_or(Ok(()), |heir| Err(Refusal::UnknownHeir { shard, heir }))
 }
 
 /// The log that an election would prefer, and of equal ones, one that has its store.

@@ -49,4 +49,10 @@ pub enum Refusal {
          serve them. Start a keeper that has a later one, or restore a backup"
     )]
     LostSlots(ShardId),
+    #[error(
+        "shard {heir} has taken over slots of shard {shard}, and not every keeper knows that yet. \
+         First recover with `--shard directory,{heir}`, unless those have leaders, and then recover \
+         the rest"
+    )]
+    UnknownHeir { shard: ShardId, heir: ShardId },
 }

@@ -427,11 +427,19 @@ fn split_to_the_end(cluster: &mut Cluster, parent: u16, offset: u16) {
 }
 
 fn lose_the_first_child(cluster: &mut Cluster, holders: &[Host]) {
+    lose_the_disks_of_the_first_child(cluster, holders);
+    recover_twice(cluster);
+}
+
+fn lose_the_disks_of_the_first_child(cluster: &mut Cluster, holders: &[Host]) {
     cluster.cut_power(holders[0]);
     cluster.tamper(|_, _, _| {});
     let without_child = cluster.image(holders[0]).with_shard_of(ShardId(1), &Image::default());
     cluster.swap_disk(holders[0], without_child);
     lose_all_disks_but_the_first(cluster, holders);
+}
+
+fn recover_twice(cluster: &mut Cluster) {
     for _ in 0..2 {
         assert_eq!(cluster.recover_all(), Ok(()));
         cluster.run_for(6 * SECOND);
@@ -493,6 +501,11 @@ fn a_half_transfer_is_listed_although_no_view_shows_that_the_grandchild_has_its_
 
 /// As [`lose_all_but_a_grandchild`], but the survivor misses the view that says that the grandchild has started.
 fn lose_all_but_an_unknown_grandchild(cluster: &mut Cluster, holders: &[Host]) {
+    start_an_unknown_grandchild(cluster, holders);
+    lose_the_first_child(cluster, holders);
+}
+
+fn start_an_unknown_grandchild(cluster: &mut Cluster, holders: &[Host]) {
     split_to_the_end(cluster, 0, 1);
     // A count of the first child's own sends would take these whole transfers for the loss.
     let mut names = (0..).map(|nth| format!("cy{nth}"));
@@ -502,6 +515,9 @@ fn lose_all_but_an_unknown_grandchild(cluster: &mut Cluster, holders: &[Host]) {
         cluster.await_calls();
     }
     let (starts, survivor) = (count(cluster, STARTS), holders[0]);
+    // As the directory's leader it would log that start, and the recovery would commit that.
+    cluster.withhold_logs(vec![ShardId(0), ShardId::DIRECTORY], survivor);
+    cluster.run_for(3 * SECOND);
     cluster.split(ShardId(1), offset_of("ann"));
     assert!(cluster.run_until(60 * SECOND, |it| count(it, STARTS) > starts));
     cluster.tamper(move |from, to, message| {
@@ -513,7 +529,6 @@ fn lose_all_but_an_unknown_grandchild(cluster: &mut Cluster, holders: &[Host]) {
     });
     cluster.run_for(3 * SECOND);
     assert_eq!(cluster.views().filter(|it| it.is_unstarted_child(ShardId(2))).count(), 1);
-    lose_the_first_child(cluster, holders);
 }
 
 #[test]
@@ -545,6 +560,24 @@ fn the_feed_gives_no_commit_that_a_grandchild_never_had() {
 #[test]
 fn the_feed_gives_no_commit_that_an_unknown_grandchild_never_had() {
     assert_feed_gives_no_undone_debit_after(lose_all_but_an_unknown_grandchild);
+}
+
+/// Its salvage would end before any view shows that the grandchild has started.
+#[test]
+fn a_shard_is_not_recovered_while_its_unknown_grandchild_has_no_leader() {
+    assert_feed_gives_no_undone_debit_after(|cluster, holders| {
+        start_an_unknown_grandchild(cluster, holders);
+        lose_the_disks_of_the_first_child(cluster, holders);
+        cluster.tamper(|_, _, message| {
+            if message.pointer("/Replica/0") == Some(&2.into()) {
+                *message = "Pong".into();
+            }
+        });
+        let refusal = Refusal::UnknownHeir { shard: ShardId(0), heir: ShardId(2) };
+        assert_eq!(cluster.recover_all(), Err(refusal));
+        cluster.tamper(|_, _, _| {});
+        recover_twice(cluster);
+    });
 }
 
 #[test]
