@@ -6,7 +6,7 @@ use twinrun_client::{Answer, Error, Invocation, Question};
 use twinrun_proto::ShardId;
 use twinrun_proto::client::OUTCOME_LOST;
 use twinrun_proto::view::{Change, ServicePolicy};
-use twinrun_sim::{Cluster, Image, Services};
+use twinrun_sim::{Cluster, Feature, Host, Image, Services};
 
 use super::known_issues::funded;
 use super::{SECOND, answers, leader};
@@ -89,6 +89,17 @@ fn recover_from_a_cut_off_leader(
     key: &str,
     denial: impl FnOnce(&mut Cluster),
 ) {
+    lose_all_but_a_cut_off_leader(cluster, key, denial);
+    cluster.recover_all().unwrap();
+    cluster.hold_and_search().unwrap();
+}
+
+/// Gives that leader.
+fn lose_all_but_a_cut_off_leader(
+    cluster: &mut Cluster,
+    key: &str,
+    denial: impl FnOnce(&mut Cluster),
+) -> Host {
     assert!(matches!(recall(cluster, key), Ok(Answer::Unused)));
     let (old, mut others) = (leader(cluster), cluster.keepers());
     others.retain(|it| *it != old);
@@ -101,8 +112,7 @@ fn recover_from_a_cut_off_leader(
     others.iter().for_each(|keeper| cluster.swap_disk(*keeper, Image::default()));
     cluster.keepers().into_iter().for_each(|keeper| cluster.restart(keeper));
     cluster.run_for(2 * SECOND);
-    cluster.recover_all().unwrap();
-    cluster.hold_and_search().unwrap();
+    old
 }
 
 fn ask_in_vain(cluster: &mut Cluster, question: Question) {
@@ -136,6 +146,38 @@ fn a_recovery_from_a_cut_off_leader_does_not_deny_a_paid_key() {
                 cluster.accept_undated_keys();
             }
         }
+    }
+}
+
+/// The source restarts between the roll call and the order, which finds it waiting for a cold state.
+#[test]
+fn an_order_that_overtakes_the_reading_of_the_log_leaves_no_denial_standing() {
+    for seed in 0..8 {
+        let mut cluster = funded(|plan| {
+            (plan.seed, plan.keepers, plan.batching) = (seed, 3, SECOND / 1000);
+            plan.features.insert(Feature::ColdStates);
+        });
+        // After a checkpoint, the log no longer brings the state.
+        cluster.run_for(120 * SECOND);
+        let source = lose_all_but_a_cut_off_leader(&mut cluster, "rent", |it| {
+            let (entity, input) = (Cluster::account("ann"), serde_json::json!({ "amount": 1 }));
+            ask_in_vain(
+                it,
+                Invocation::new(entity.clone(), "deposit", "tip", &input).unwrap().into(),
+            );
+            ask_in_vain(it, Question::Cancel { entity, key: "rent".into(), reach: None });
+        });
+        let plan = cluster.plan_recovery(&[ShardId(0), ShardId::DIRECTORY], &[]).unwrap();
+        cluster.cut_power(source);
+        cluster.restart(source);
+        cluster.pause(source);
+        cluster.order_recovery(&plan);
+        cluster.resume(source);
+        cluster.run_for(6 * SECOND);
+        cluster.recover_all().unwrap();
+        cluster.hold_and_search().unwrap();
+        let recalled = recall(&mut cluster, "rent");
+        assert!(matches!(recalled, Err(Error::KeyExpired)), "seed {seed}: {recalled:?}");
     }
 }
 
