@@ -248,7 +248,7 @@ impl Cut {
     }
 
     /// See [`CutExtra::BeganAfter`].
-    pub fn ends_of_earlier(&self) -> &[(TimelineId, u64)] {
+    fn ends_of_earlier(&self) -> &[(TimelineId, u64)] {
         let ends = self.extras.get(|it| match it {
             CutExtra::BeganAfter(ends) => Some(&ends[..]),
             _ => None,

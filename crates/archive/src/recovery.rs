@@ -16,6 +16,7 @@ use twinrun_proto::{Entity, Name, TimelineId, Timestamp};
 use crate::fencing::{fence, is_fenced};
 use crate::layout::{Cut, Record};
 use crate::replay::{Deletions, Findings, Reader, Replay, Workplace, effects_of_damaged_cut};
+use crate::succession::Succession;
 use crate::timeline::{Timeline, timeline_named, timelines};
 use crate::{Location, choosing, endings, forgotten, leaving, succession};
 
@@ -47,7 +48,7 @@ pub struct Recovery {
     ended: Option<Timestamp>,
     target: Cut,
     last: Cut,
-    /// Other timelines that have carried on the same books since the cut, each with its last cut.
+    /// Other timelines that may have carried on the same books since the cut, each with its last cut.
     successors: Vec<(Timeline, Cut)>,
 }
 
@@ -131,6 +132,7 @@ impl Recovery {
             replayed.0.rehearse_start(RestoreKind::Replacement)?;
         }
         self.fence()?;
+        self.runtime.block_on(self.check_unordered_are_fenced())?;
         if self.last.number == known {
             return Ok(replayed);
         }
@@ -163,7 +165,7 @@ impl Recovery {
                 Err(error) => {
                     let id = timeline.id;
                     let ending = endings::noted(&self.timeline, id).await;
-                    if ending.is_some_and(|last| !self.is_successor(id, &last)) {
+                    if ending.is_some_and(|last| self.succession(id, &last).is_none()) {
                         continue;
                     }
                     ensure!(
@@ -180,35 +182,58 @@ impl Recovery {
                 }
             }
         }
-        found.retain(|(timeline, last)| self.is_successor(timeline.id, last));
+        found.retain(|(timeline, last)| self.succession(timeline.id, last).is_some());
         Ok(found)
     }
 
-    fn is_successor(&self, other: TimelineId, last: &Cut) -> bool {
-        succession::is_successor(other, last, self.timeline.id, &self.target)
+    fn succession(&self, other: TimelineId, last: &Cut) -> Option<Succession> {
+        succession::of(other, last, self.timeline.id, &self.target)
     }
 
-    /// The successors, if all of them are fenced.
+    /// The successors, if all that are known to be later are fenced.
     async fn find_successors(&self, later: Later) -> anyhow::Result<Vec<(Timeline, Cut)>> {
         let found = self.successors(later).await?;
         for (timeline, last) in &found {
+            let (id, until) = (timeline.id, rfc3339(last.time()));
+            let is_unordered = self.succession(id, last) == Some(Succession::Unordered);
+            if is_unordered {
+                tracing::warn!(
+                    "timeline {id} may have carried on these books, so all its effects count as later \
+                     ones; if it had stopped before this one began, move its folder `cuts` out of the \
+                     archive, and restore again"
+                );
+            }
             if is_fenced(timeline, last).await? {
                 continue;
             }
             // It may be production, so only a restore of it may fence it.
-            let (id, until) = (timeline.id, rfc3339(last.time()));
             ensure!(
                 last_with_base(timeline, last).await?.chain.latest_base.is_some(),
                 "timeline {id} has carried on these books until {until}; it has no complete base \
                  yet, so it has sent no effect and cannot be restored; to go back past it, stop its \
                  cluster for good, and then move its folder out of the archive"
             );
-            bail!(
+            ensure!(
+                is_unordered,
                 "timeline {id} has carried on these books until {until}, and may still send effects; \
                  to go back past it, first fence it by a restore with `--replaces --timeline {id}`"
             );
         }
         Ok(found)
+    }
+
+    /// It comes after this timeline's fence, or each of two would forbid the restore that fences the other.
+    async fn check_unordered_are_fenced(&self) -> anyhow::Result<()> {
+        for (timeline @ Timeline { id, .. }, last) in &self.successors {
+            ensure!(
+                is_fenced(timeline, last).await?,
+                "timeline {} is now fenced, but timeline {id} has the same books, and may still send \
+                 effects; fence that too by a restore with `--replaces --timeline {id}`, and then \
+                 restore the one that you want",
+                self.timeline.id
+            );
+        }
+        Ok(())
     }
 
     /// Takes the timeline's next number, so that its cluster can archive nothing more, and so send no
@@ -262,6 +287,17 @@ impl Recovery {
     /// last cut of all.
     async fn later_books(&self, later: Later) -> anyhow::Result<Vec<(Timeline, Cut)>> {
         let mut lasts = self.successors(later).await?;
+        // To repeat a predecessor's deletion could erase an entity that these books have used since.
+        lasts.retain(|(Timeline { id, .. }, last)| {
+            let is_later = self.succession(*id, last) == Some(Succession::Later)
+                || last.time() > self.target.time();
+            if !is_later {
+                tracing::warn!(
+                    "what timeline {id} deleted is not deleted again, as it seems earlier"
+                );
+            }
+            is_later
+        });
         if self.last.number != self.target.number {
             lasts.push((self.timeline.clone(), self.last.clone()));
         }
@@ -305,15 +341,20 @@ impl Recovery {
         }
         own.merge(forgotten::effects(self.reader(), &self.target)?);
         own.merge(effects_of_damaged_cut(self.reader(), &self.last)?);
+        let mut own_effects = Vec::from_iter(own.rows().cloned());
+        if let Some(base) = self.target.chain.latest_base.filter(|_| !self.successors.is_empty()) {
+            let before = Replay::load(self.reader(), base)?.effects_through(self.target.number)?;
+            own_effects.extend(before.rows().cloned());
+        }
         let mut all = own.without_notes();
-        let present = self.runtime.block_on(timelines(&self.timeline.location, |_| true))?;
         for (timeline, last) in &self.successors {
             self.runtime.block_on(leaving::check_not_left(timeline, last))?;
             let mut found = effects_of_damaged_cut(Reader { timeline, ..self.reader() }, last)?;
             self.add_chains(&mut found, timeline, 0, last.number)?;
-            let is_gone = |id| !present.iter().any(|it| it.id == id);
-            let follows_deleted = succession::between(&self.last, last).any(is_gone);
-            all.merge(found.of_successor(self.last.time(), follows_deleted));
+            if self.succession(timeline.id, last) == Some(Succession::Unordered) {
+                found.mark_as_possibly_booked();
+            }
+            all.merge(found.of_successor(&own_effects, self.last.time()));
         }
         Ok(all)
     }

@@ -1,7 +1,7 @@
 //! Tells which timelines have carried on the books of a cut.
 //!
 //! Two clusters share no clock. So a replacement notes in its cuts how far every other timeline had come
-//! when it added its first, which puts the two in order.
+//! when it added its first, which puts the two in order. Where no note does, no time may hide an effect.
 
 use futures_util::future::join_all;
 use twinrun_proto::TimelineId;
@@ -23,25 +23,26 @@ pub async fn ends_of_others(own: &Timeline) -> anyhow::Result<Vec<(TimelineId, u
     Ok(ends.collect())
 }
 
-/// Whether the timeline `other`, which ends with the cut `last`, has had the books of the timeline `own`
-/// at any time since its cut `target`.
-pub fn is_successor(other: TimelineId, last: &Cut, own: TimelineId, target: &Cut) -> bool {
-    // A replacement keeps its original's salt, whereas a copy or a new cluster draws its own.
-    if !is_replacement(last.beginning) || last.manifest.salt != target.manifest.salt {
-        return false;
-    }
-    if last.began_after(own, target.number) {
-        return true;
-    }
-    if target.began_after(other, last.number) {
-        return false;
-    }
-    // They ran side by side, or release 0.6 or earlier began the later one.
-    last.time() > target.time()
+/// How a timeline with the same books stands to a cut of another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Succession {
+    /// The cut has none of its work.
+    Later,
+    /// The two ran side by side, or neither has a note of the other, as under release 0.6. So the cut may
+    /// have all of its work, some, or none.
+    Unordered,
 }
 
-/// The timelines that the one with the cut `later` found at its beginning, and that with `earlier` did not.
-pub fn between(earlier: &Cut, later: &Cut) -> impl Iterator<Item = TimelineId> {
-    let found = later.ends_of_earlier().iter().map(|(id, _)| *id);
-    found.filter(|id| !earlier.began_after(*id, 0))
+/// `None` if the timeline `other`, which ends with the cut `last`, has not had the books of the timeline
+/// `own` at any time since its cut `target`.
+pub fn of(other: TimelineId, last: &Cut, own: TimelineId, target: &Cut) -> Option<Succession> {
+    // A replacement keeps its original's salt, whereas a copy or a new cluster draws its own.
+    if !is_replacement(last.beginning) || last.manifest.salt != target.manifest.salt {
+        return None;
+    }
+    // So a timeline that replaced none is where these books began.
+    if !is_replacement(target.beginning) || last.began_after(own, target.number) {
+        return Some(Succession::Later);
+    }
+    (!target.began_after(other, last.number)).then_some(Succession::Unordered)
 }

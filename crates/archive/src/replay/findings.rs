@@ -15,6 +15,11 @@ fn identity(row: &EffectRow) -> Identity {
     (row.key, Seal::of(&(&row.effect.service, &row.effect.request)))
 }
 
+/// Names one issue of an effect in every timeline. A note gets another key if its own is taken.
+fn making(row: &EffectRow) -> Seal {
+    Seal::of(&(&row.entity, row.issued, &row.cause, &row.effect))
+}
+
 /// In a conflict, either the settlement or the service's later word says so.
 fn is_said_to_be_performed(row: &EffectRow) -> bool {
     let mut settlements = row.stage.settlement().into_iter().chain(&row.deferred);
@@ -82,30 +87,41 @@ impl Findings {
         Self { noted: BTreeMap::new(), ..self }
     }
 
-    /// For a successor of the timeline that is restored, and whose own log has all until `end`. What the
-    /// successor was handed from that time it never sent. What it was handed from a later time stays, as
-    /// the timeline that sent it may have left the archive.
-    ///
-    /// If one is known to have left, the rest stays too, as that one's clocks may have been behind.
+    /// For a successor of the timeline that is restored, whose log shows the effects `own` and ends at `end`.
+    /// Those the successor was only handed, and never sent. The rest of what it was handed stays, as the
+    /// timeline that sent it may have left the archive, and its time may be by another clock.
     #[must_use]
-    pub fn of_successor(mut self, end: Timestamp, follows_deleted: bool) -> Self {
+    pub fn of_successor(mut self, own: &[EffectRow], end: Timestamp) -> Self {
+        let makings = BTreeSet::from_iter(own.iter().map(making));
+        let identities = BTreeSet::from_iter(own.iter().map(identity));
         for rows in [&mut self.open, &mut self.noted] {
-            rows.retain(|_, row| {
-                let seems_own = row.is_stopped && row.issued <= end;
-                if seems_own {
+            rows.retain(|id, row| {
+                let may_be_own = row.is_stopped && row.issued <= end;
+                if may_be_own {
                     row.extras.set(EffectExtra::MayBeBooked);
                 }
-                row.may_have_happened() && (!seems_own || follows_deleted)
+                // One that was on its way in a part has its call's time, and not that of its own row.
+                let is_own = makings.contains(&making(row))
+                    || identities.contains(id) && !is_said_to_be_performed(row);
+                row.may_have_happened() && !(may_be_own && is_own)
             });
         }
         self
     }
 
+    /// For a timeline that the restored one may descend from.
+    pub fn mark_as_possibly_booked(&mut self) {
+        let rows = [&mut self.claimed, &mut self.open, &mut self.noted];
+        let rows = rows.into_iter().flat_map(BTreeMap::values_mut);
+        rows.for_each(|row| row.extras.set(EffectExtra::MayBeBooked));
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = &EffectRow> {
+        [&self.claimed, &self.open, &self.noted].into_iter().flat_map(BTreeMap::values)
+    }
+
     /// The effects that may have been sent and are not among `known`, oldest first.
     pub fn effects_beyond(self, known: &[EffectRow]) -> Vec<EffectRow> {
-        // A note gets another key if its own is taken.
-        let making =
-            |row: &EffectRow| Seal::of(&(&row.entity, row.issued, &row.cause, &row.effect));
         let Self { claimed, open: mut found, mut noted, .. } = self;
         // A refund says that one timeline's attempts failed, and nothing of another's under that key.
         let (refunded, standing): (Vec<_>, Vec<_>) = known.iter().partition(|row| is_refunded(row));

@@ -337,12 +337,8 @@ impl EffectRow {
     /// For an effect from after a restore's cut. One that was left to an operator may have been a repeat
     /// of another, or paid by hand, and no log tells those apart.
     pub fn may_be_booked(&self) -> bool {
-        match self.origin.kind {
-            Kind::Unbooked => {
-                self.extras.get(|it| (*it == EffectExtra::MayBeBooked).then_some(())).is_some()
-            }
-            _ => self.is_stopped,
-        }
+        self.is_stopped && !matches!(self.origin.kind, Kind::Unbooked)
+            || self.extras.get(|it| (*it == EffectExtra::MayBeBooked).then_some(())).is_some()
     }
 
     /// It may have been performed by an attempt of which this shard knows nothing.

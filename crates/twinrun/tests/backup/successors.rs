@@ -420,12 +420,71 @@ fn a_cut_that_is_dated_ahead_hides_no_payout_of_a_deleted_successor() {
 
 /// The third timeline then never learns when the second ended.
 #[test]
-#[should_panic(expected = "the payout is not listed")]
-fn known_issue_a_cut_that_is_dated_ahead_hides_no_successor_that_is_deleted_at_once() {
+fn a_cut_that_is_dated_ahead_hides_no_successor_that_is_deleted_at_once() {
     let (mut family, before) = successor_of_a_cut_that_is_dated_ahead();
     assert_eq!(family.replace(1, &["--until", &before]).unwrap(), ["rent"]);
     fs::remove_dir_all(family.archive.join(&family.timelines[1])).unwrap();
     drop(family.start_last());
     family.replace(2, &[]).unwrap();
-    assert_eq!(family.replace(0, &[]).unwrap(), ["rent"], "the payout is not listed");
+    assert_eq!(family.replace(0, &[]).unwrap(), ["rent"]);
+}
+
+/// The `nth` timeline ends a day ahead. The next has true clocks, has paid the rent, and is not fenced. Like
+/// one that release 0.6 began, it has no note of the others.
+fn successor_with_no_notes(nth: usize) -> Family {
+    let (mut family, mut site) = Family::found();
+    for earlier in 0..nth {
+        drop(site);
+        family.replace(earlier, &[]).unwrap();
+        site = family.start_last();
+    }
+    run_a_day_ahead(&site);
+    drop(site);
+    family.replace(nth, &[]).unwrap();
+    let (cuts, aside) =
+        (family.archive.join(&family.timelines[nth]).join("cuts"), family.dir.path().join("aside"));
+    fs::rename(&cuts, &aside).unwrap();
+    let successor = family.start_last();
+    fs::rename(aside, cuts).unwrap();
+    successor.run("service resume *");
+    pay(&successor, "rent", 1);
+    family
+}
+
+#[test]
+fn a_cut_that_is_dated_ahead_hides_no_successor_that_has_no_note_of_it() {
+    for nth in [0, 1] {
+        let mut family = successor_with_no_notes(nth);
+        let refused = family.replace(nth, &[]).unwrap_err();
+        let way_out = format!("--timeline {}", family.timelines[nth + 1]);
+        assert!(refused.contains(&way_out), "{refused}");
+        family.replace(nth + 1, &[]).unwrap();
+        assert_eq!(family.replace(nth, &[]).unwrap(), ["rent"]);
+    }
+}
+
+#[test]
+fn a_cut_that_is_dated_ahead_hides_no_cluster_that_ran_beside_it() {
+    let (mut family, first) = Family::found();
+    drop(first);
+    family.replace(0, &[]).unwrap();
+    let folder = family.last_folder();
+    family.replace(0, &[]).unwrap();
+    let ahead = family.start_last();
+    let beside = Site::start(&folder, archived(&family.archive, "24h"));
+    family.note_timeline_of(&beside);
+    beside.run("service resume *");
+    pay(&beside, "rent", 1);
+    drop(beside);
+    run_a_day_ahead(&ahead);
+    drop(ahead);
+
+    let refused = family.replace(1, &[]).unwrap_err();
+    assert!(refused.contains(&format!("--timeline {}", family.timelines[2])), "{refused}");
+    assert_eq!(family.replace(2, &[]).unwrap(), [""; 0]);
+    let flags = ["--replaces", "--timeline", &family.timelines[1]];
+    let report = restore(&family.archive, &family.dir.path().join("last"), &flags).unwrap();
+    let later = report["later_effects"].as_array().unwrap().iter();
+    let later = later.map(|it| json!([it["idempotency_key"], it["may_be_booked"]]));
+    assert_eq!(Value::from_iter(later), json!([["rent", true]]));
 }
