@@ -408,3 +408,31 @@ A cursor expired early in 1006000875 of that mode, and in 1006000156 of `--lost-
 | Seconds for which the virtual cores waited for the host | 286, 120, 29 | 18, 77, 44 |
 
 The median fell from 150 to 120. The host held back the first two runs of the fixed build, and the first collapsed from 150 on. No cost was traced to a fix.
+
+## Every feature in one simulation
+
+A seed now costs 6.0 CPU seconds, or 4.2 with thin LTO for the host's own processor. The profile is flat: no function has over 4%, and the simulator's own code and virtual
+store have about 13% together. So 20,000 seeds need about 23 core-hours. The host's load was 100 to 200, and **only 1,268 fresh seeds were run**.
+
+| Code | Fresh seeds | Failed | What became of them |
+| --- | --- | --- | --- |
+| `938f79ad` | 500 from 40000000 | 1 | In 40000344 [an outcome waited for its own effect](send-quota.md#two-turns-that-waited-for-what-they-had-brought-along). It is fixed |
+| `36a67622` with the quota's fix | 500 from 41000000 | 0 | |
+| The same | 268 with a tiny quota: every eleventh from 43000011 | 3 | All are open |
+
+Those three pass on `938f79ad`, where they take another course. None is traced, so the quota may be no cause.
+
+| Seed | Check | What it shows |
+| --- | --- | --- |
+| 43001463 | `Shared` | After lost disks, one log entry of a shard keeps a deleted entity's shared state for 300 s. No erasure ends in that time. |
+| 43001364 | `Progress` | After two disasters and several deployments, an index never becomes complete. |
+| 43000374 | `Progress` | After lost disks, an effect stays pending although the bank is resumed. |
+
+Ten planted bugs of the cures of losses were tried at `42c6bea8`, and each was caught. They were built into one binary, each behind a switch, and the same tests passed with none on.
+
+| Planted | Caught by |
+| --- | --- |
+| `hold-handlers`, `hold-no-archive` | 4 and 1 of the cases in `tills/holds.rs` |
+| `lost-key-runs`, `lost-key-cancelled`, `lost-denial-stands`, `declaration-revived` | 2, 1, 1 and 1 of the cases in `lost_keys.rs` |
+| `declaration-renewed`, `cold-start-unchecked`, `cold-start-unlogged` | The cases that their patches name |
+| `unarchived-effects` | The 12 fixed seeds with an archive |
