@@ -420,11 +420,11 @@ store have about 13% together. So 20,000 seeds need about 23 core-hours. The hos
 | `36a67622` with the quota's fix | 500 from 41000000 | 0 | |
 | The same | 268 with a tiny quota: every eleventh from 43000011 | 3 | All are open |
 
-Those three pass on `938f79ad`, where they take another course. None is traced, so the quota may be no cause.
+Those three pass on `938f79ad`, where they take another course. Only the first is traced, and the quota is not its cause.
 
 | Seed | Check | What it shows |
 | --- | --- | --- |
-| 43001463 | `Shared` | After lost disks, one log entry of a shard keeps a deleted entity's shared state for 300 s. No erasure ends in that time. |
+| 43001463 | `Shared` | A shared entity is deleted, and another shard then loses the commit in which it heard of that. Once recovered, it tells all shards its old copy. They ignore it, but one keeps the message in its log for the 300 s of the audit, and erases nothing more. |
 | 43001364 | `Progress` | After two disasters and several deployments, an index never becomes complete. |
 | 43000374 | `Progress` | After lost disks, an effect stays pending although the bank is resumed. |
 
