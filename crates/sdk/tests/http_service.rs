@@ -229,6 +229,29 @@ async fn a_refused_connection_is_provably_unsent() {
     assert!(matches!(http.call(payout(), &effect()).await, Err(Failure::Unsent(_))));
 }
 
+/// A server whose queue of connections fills during a handshake drops all that follows its first packet.
+#[tokio::test]
+async fn a_connection_that_its_server_never_took_is_provably_unsent() {
+    use libc::{BPF_ABS, BPF_B, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET};
+    const TCP_FLAGS_AT: u32 = 13;
+    const SYN: u32 = 2;
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let keep_only_syn = [
+        (BPF_LD | BPF_B | BPF_ABS, 0, TCP_FLAGS_AT),
+        (BPF_JMP | BPF_JSET, 1, SYN),
+        (BPF_RET, 0, u32::MAX),
+        (BPF_RET, 0, 0),
+    ]
+    .map(|(code, else_skip, value)| socket2::SockFilter::new(code as u16, 0, else_skip, value));
+    socket2::SockRef::from(&listener).attach_filter(&keep_only_syn).unwrap();
+
+    let http = Http::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+    let call = Call::effect(key(), Instant::now() + Duration::from_secs(2));
+    let failure = http.call(payout(), &call).await;
+    assert!(matches!(failure, Err(Failure::Unsent(_))), "{failure:?}");
+}
+
 #[tokio::test]
 async fn giving_up_closes_the_connection() {
     let mut server = server(&[Act::Ignore]).await;

@@ -20,6 +20,7 @@ use twinrun_proto::limits;
 use super::endpoint::KEEPALIVE;
 use super::endpoint::{Endpoint, LIFETIME};
 use super::fenced::{Fence, Fenced};
+use super::first_byte::Begun;
 use super::message::{self, Outgoing};
 use super::tls::{self, Tls};
 use crate::service::{Call, Failure};
@@ -49,8 +50,19 @@ pub enum Exchange {
 struct Socket(Option<BoxFuture<'static, hyper::Result<()>>>);
 
 impl Connection {
-    pub async fn open(endpoint: &Endpoint, patience: Duration) -> io::Result<Self> {
-        let start = |stream| Self::over(stream, endpoint.tls.as_deref());
+    /// `effect` is the request that it will carry first, if that is an effect.
+    pub async fn open(
+        endpoint: &Endpoint,
+        patience: Duration,
+        effect: Option<&Outgoing>,
+    ) -> io::Result<Self> {
+        let first_byte = effect.and_then(|request| request.method().as_str().bytes().next());
+        let start = |stream| async move {
+            match (endpoint.tls.as_deref(), first_byte) {
+                (None, Some(byte)) => Self::over(Begun::with(byte, stream).await?, None).await,
+                (tls, _) => Self::over(stream, tls).await,
+            }
+        };
         let (opened, permit) = endpoint.connect(patience, start).await?;
         Ok(Self { _permit: Some(permit), ..opened })
     }

@@ -6,6 +6,7 @@
 mod connection;
 mod endpoint;
 mod fenced;
+mod first_byte;
 mod message;
 mod multiplexed;
 mod pool;
@@ -171,10 +172,14 @@ impl Http {
     }
 
     /// Gives up well before an effect's deadline, while the effect is still provably unsent.
-    async fn connect(&self, call: &Call) -> Result<Connection, Failure> {
+    async fn connect(
+        &self,
+        request: &message::Outgoing,
+        call: &Call,
+    ) -> Result<Connection, Failure> {
         let left = call.effect.map(|e| e.deadline.saturating_duration_since(Instant::now()) / 2);
         let patience = left.unwrap_or(CONNECT_TIME).min(CONNECT_TIME);
-        Box::pin(Connection::open(&self.endpoint, patience))
+        Box::pin(Connection::open(&self.endpoint, patience, call.effect.map(|_| request)))
             .await
             .map_err(|error| Failure::Unsent(format!("cannot connect: {error}")))
     }
@@ -257,7 +262,7 @@ impl Http {
             let reused = pooled.is_some();
             let mut connection = match pooled {
                 Some(connection) => connection,
-                None => self.connect(call).await?,
+                None => self.connect(&request, call).await?,
             };
             match connection.exchange(request, call).await? {
                 Exchange::Answered(answer) => {

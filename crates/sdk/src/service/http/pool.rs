@@ -133,7 +133,7 @@ async fn what_a_flood_left_is_closed_a_few_at_a_time() {
         super::Endpoint { host: "127.0.0.1".into(), port, tls: None, sockets: Default::default() };
     let pool = Pool::new(IDLE_MAX);
     for _ in 0..5 * CLOSING {
-        pool.put(Connection::open(&endpoint, IDLE_MAX).await.unwrap(), None);
+        pool.put(Connection::open(&endpoint, IDLE_MAX, None).await.unwrap(), None);
     }
     tokio::time::pause();
     let left = || pool.threads.get().unwrap().idle.lock().connections.len();
