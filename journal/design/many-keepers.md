@@ -74,9 +74,9 @@ Each is one run of 31 s on a new cluster, with `halvard` and its house share of 
 In the two worst runs of three keepers, one of them had lost over 4 cores. Their last pair ran one after the other, and is level. So the fair ratio is the median of twelve to the best of three: 332 to 103, where the old build has 146 to 103.
 
 **The price is a worse tail in an overload.** At 450, the p99 of answered calls was 4.8 s, and 12,494 calls ended as `unavailable`. The old build had 0.2 to 0.5 s and at most 11, at under half the rate.
-Calls to the house account seem to wait for seconds behind its credits. From 550 on a generator fell 3 to 30 s behind, so those runs' latencies say nothing, and less was offered than was meant. The keepers' own counts bear out the rates.
+We blamed calls to the house account, and [that was wrong](../bugs/keepers/refusals-starve-busy-payers.md). From 550 on a generator fell 3 to 30 s behind, so those runs' latencies say nothing, and less was offered than was meant. The keepers' own counts bear out the rates.
 
-With 24 keepers at 700, 13,001 payouts became `unknown`, and 8,969 were still listed at the audit, which passed. One mock served as the bank, and breakers opened 2,337 times. We did not trace why. No other run of that series had any.
+With 24 keepers at 700, 13,001 payouts became `unknown`, and 8,969 were still listed at the audit, which passed. One mock served as the bank, and breakers opened 2,337 times. [The bank could not accept its connections](../bugs/effects/full-accept-queue.md). No other run of that series had any.
 
 ## Three keepers on one host
 

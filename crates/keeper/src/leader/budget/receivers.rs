@@ -23,8 +23,14 @@ pub enum Receiver {
 #[derive(Default)]
 pub struct FarBehind(Map<Receiver, Moment>);
 
-/// The backlogs that are large, and since when.
-pub struct LargeBacklogs<K>(Map<K, Moment>);
+/// The backlogs that are large, or are small only because their senders have just been refused.
+pub struct LargeBacklogs<K>(Map<K, Backlog>);
+
+struct Backlog {
+    large_since: Moment,
+    /// It is remembered until then, even while it is small.
+    overloaded_until: Moment,
+}
 
 impl FarBehind {
     pub fn note(&mut self, now: Moment, receivers: impl Iterator<Item = Receiver>) {
@@ -69,13 +75,39 @@ impl<K> Default for LargeBacklogs<K> {
 
 impl<K: Clone + Eq + Hash> LargeBacklogs<K> {
     pub fn note(&mut self, now: Moment, of: K) {
-        self.0.entry(of).or_insert(now);
+        self.0.entry(of).or_insert(Backlog { large_since: now, overloaded_until: now });
     }
 
-    /// Those that have stayed large for longer than a burst does.
+    /// Those that have stayed large for longer than a burst does, or are large again just after that.
+    /// If each return were taken for a new burst, it would add as many seconds of backlog as the first.
     pub fn lasting(&mut self, now: Moment, is_large: impl Fn(&K) -> bool) -> Vec<K> {
-        self.0.retain(|of, _| is_large(of));
-        let lasting = self.0.iter().filter(|(_, since)| now - **since >= BEHIND_AFTER);
-        lasting.map(|(of, _)| of.clone()).collect()
+        let mut lasting = Vec::new();
+        self.0.retain(|of, backlog| {
+            if !is_large(of) {
+                return now < backlog.overloaded_until;
+            }
+            if now - backlog.large_since >= BEHIND_AFTER {
+                backlog.overloaded_until = now + BEHIND_AFTER;
+                lasting.push(of.clone());
+            }
+            true
+        });
+        lasting
+    }
+}
+
+#[test]
+fn a_backlog_that_returns_when_its_senders_go_on_is_no_new_burst() {
+    // A letter is half of `BEHIND_AFTER`. The backlog is small, large or lasting.
+    for story in ["ll.ll.", "llL.L.L", "llL..llL"] {
+        let mut backlogs = LargeBacklogs::default();
+        let told = (0..).zip(story.chars()).map(|(nth, letter)| {
+            let (now, is_large) = (Moment::default() + BEHIND_AFTER / 2 * nth, letter != '.');
+            if is_large {
+                backlogs.note(now, ());
+            }
+            backlogs.lasting(now, |()| is_large).len() == 1
+        });
+        assert!(told.eq(story.chars().map(|letter| letter == 'L')), "{story}");
     }
 }

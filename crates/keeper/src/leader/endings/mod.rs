@@ -256,8 +256,10 @@ impl<G: Guessed> Endings<'_, G> {
         for (slot, agreed) in done.iter().zip(agreed) {
             self.step_agreed(*slot, attestors, agreed)?;
         }
+        // A run gets rid of all its refused calls at once, so a shorter one would only get rid of fewer.
         let mut stopped_after = (stop == Stop::Together
             && !untried.is_empty()
+            && refused.is_empty()
             && void_from.or(first_for_trial).is_none())
         .then_some(logged + done.len());
         match (stop, untried.split_first()) {
@@ -610,7 +612,7 @@ impl<G: Guessed> Endings<'_, G> {
         self.out.counters.overloaded += 1;
         let id = self.queues.open[slot].request.id();
         let reason = "its handler's retries are over budget".into();
-        self.queues.turn_away(id, &Reply::Overloaded, reason, self.budget, self.proposal, self.out);
+        self.queues.turn_away(id, &Reply::Shed, reason, self.budget, self.proposal, self.out);
     }
 
     fn fail(&mut self, slot: Slot, incidents: Vec<Incident>) {

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use twinrun_proto::client::ToClient;
 use twinrun_proto::deployment::Fence;
 use twinrun_proto::encoded_request::EncodedRequest;
-use twinrun_proto::outcome::{AttemptId, Member, Refusal};
-use twinrun_proto::request::{Origin, Purpose, Request, Subject};
+use twinrun_proto::outcome::{AttemptId, Commit, Member, Outgoing, Refusal};
+use twinrun_proto::request::{Origin, Purpose, Record, Request, Subject};
 use twinrun_proto::stream::{Epoch, PendingSend, SendId, StreamId};
 use twinrun_proto::tape::Tape;
 use twinrun_proto::{
@@ -18,10 +19,13 @@ use twinrun_shard::entry::Receiving;
 use twinrun_shard::rows::{FencesKey, Hold, HoldExtra, HoldKey, Suspended};
 
 use super::*;
+use crate::asker::Asker;
 use crate::leader::arriving::{ArrivingSend, Guesser};
+use crate::leader::budget::Receiver;
 use crate::leader::queues::Suspensions;
 use crate::leader::rig::{Book, keeper_with};
 use crate::leader::tests::scheduler_of;
+use crate::{ClientId, Output};
 
 const OFFICE: (ShardId, u64) = (ShardId(0), 1);
 const STREAM: StreamId = StreamId { from: ShardId(1), to: OFFICE.0, epoch: Epoch(7) };
@@ -34,10 +38,11 @@ const PROOFS_DUE: Duration = Duration::from_millis(5);
 /// | --- | --- |
 /// | `call:1`, `send:1`, `guess:1` | Invocation 1 comes. All sends have one sender. |
 /// | `go` | Runs start. They are named `a`, `b` and so on. |
-/// | `a:cd` | Run `a` is back. Its steps **c**ommit, **d**ecline, ask for a **r**etry, find a **b**ad request or need a **p**relude. A final `!` is a divergence, and `?` a crew that was given up. |
+/// | `a:cd` | Run `a` is back. Its steps **c**ommit, commit a **s**end, **d**ecline, ask for a **r**etry, find a **b**ad request or need a **p**relude. A final `!` is a divergence, and `?` a crew that was given up. |
 /// | `prove:1`, `late` | A guess is proven, or the deadline of all guesses passes. |
 /// | `prelude`, `cancel:1` | The first prelude is recorded, or a call is cancelled. |
 /// | `pause:1`, `discard:1` | An operator pauses a send's handler, or ends the send. |
+/// | `behind` | The receiver of those commits' sends is far behind. |
 /// | `fence`, `tick`, `lapse` | The crews' build is fenced off, some of the fence's time passes, or all of it. |
 #[test]
 fn runs_are_logged_in_order_once_confirmed_and_void_steps_run_again() {
@@ -77,6 +82,9 @@ fn runs_are_logged_in_order_once_confirmed_and_void_steps_run_again() {
         // Calls pass one that is in its prelude, and its sender's later sends do not.
         ("call:1 call:2 go a:pc go prelude go", "a=1,2 log:2 b=1"),
         ("send:1 send:2 go a:pc go prelude go", "a=1,2 b=1,2"),
+        // Calls that send to a receiver which is far behind all go at once, and runs stay long.
+        ("call:1 call:2 go a:sc go", "a=1,2 log:1 log:2"),
+        ("behind call:1 call:2 call:3 call:4 call:5 go a:scscc go", "a=1,2,3,4,5 b=2,4,5"),
         // A send that an operator ends does not run, and holds up no other.
         ("send:1 send:2 go a:c discard:2 go", "a=1,2 log:1"),
         ("pause:1 send:1 send:2 go discard:1 go", "a=2"),
@@ -104,6 +112,21 @@ fn a_refusal_is_not_counted_before_its_proof() {
     let mut rig = Rig::new();
     "call:1 go a:b".split(' ').for_each(|word| rig.play(word));
     assert_eq!((rig.logged.len(), rig.out.counters.refused), (1, 0));
+}
+
+/// Its client may have sent it again by now, and would turn a plain `Overloaded` into a 503.
+#[test]
+fn a_call_that_is_refused_after_its_run_is_told_that_it_has_waited() {
+    let mut rig = Rig::new();
+    "behind call:1 go".split(' ').for_each(|word| rig.play(word));
+    let slot = rig.queues.open.find(InvocationId::of(&entity(), "1")).unwrap();
+    let call = &mut rig.queues.open[slot];
+    call.askers.push((Asker::Client(ClientId(1), 0), call.request.seal()));
+    rig.play("a:s");
+    rig.proposal.note_proven(&mut rig.out);
+    let mut outputs = Vec::new();
+    rig.out.drain_into(&mut outputs);
+    assert!(matches!(outputs[..], [Output::Client(_, ToClient::Reply { reply: Reply::Shed, .. })]));
 }
 
 /// A new leader of a shard in which call 1 can go on after an inline effect.
@@ -311,6 +334,7 @@ impl Rig {
                 let time = if verb == "tick" { FENCE_TIME / 2 } else { FENCE_TIME };
                 (self.env.now.moment, self.env.now.wall) = (now + time, self.env.now.wall + time);
             }
+            "behind" => self.budget.far_behind.note(now, [Receiver::Entity(entity())].into_iter()),
             "go" => self.start_runs(),
             "prelude" => {
                 let by = Member { node: NodeId(2), machine: MachineId(2) };
@@ -376,17 +400,27 @@ fn pending(handler: &str) -> PendingSend {
     PendingSend { from, to, handler, body, purpose, bounce, cause, is_direct: true }
 }
 
+fn commit_with_send() -> Bytes {
+    let (handler, body, delay, bounce) = Default::default();
+    let sends = vec![Outgoing { to: entity(), handler, body, delay, bounce }];
+    let record = Record::new(&entity(), 1, 0, Timestamp(0), Bytes::new());
+    let (handler, events, result, effects, findings) = Default::default();
+    let commit = Commit { record, handler, events, result, sends, effects, findings };
+    let (calls, extras) = Default::default();
+    codec::encode(&Outcome { ending: Ending::Commit(commit), calls, extras })
+}
+
 fn ended(ticket: Ticket, endings: &str) -> RunEnded {
     let agreed = endings.trim_end_matches(['!', '?']).chars().map(|ending| {
         let uncommitted = match ending {
-            'c' => None,
+            'c' | 's' => None,
             'd' => Some(Ending::Decline { reason: "no".into() }),
             'r' => Some(Ending::Retry { message: "later".into() }),
             'b' => Some(Ending::Refuse { why: Refusal::BadRequest, message: "bad".into() }),
             _ => Some(Ending::NeedsPrelude),
         };
         Agreed {
-            outcome: Bytes::new(),
+            outcome: if ending == 's' { commit_with_send() } else { Bytes::new() },
             uncommitted: uncommitted.map(Box::new),
             attestations: Seal(0),
         }
