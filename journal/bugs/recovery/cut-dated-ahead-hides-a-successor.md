@@ -45,4 +45,5 @@ Whoever restored twice under release 0.6 and kept the middle timeline gets its p
 ## What is left
 
 - A deleted timeline takes the payouts that no later one has a note of with it, whatever the clocks said.
+- If all clocks were ahead, a successor's withheld repeat is taken for the restored timeline's own effect when it has that key and request. If an operator has paid it by hand and never settled it, nothing in the archive says so, and it is not listed.
 - By reading, the time for which a deletion's repeated work is doubted runs from the restored cut's time to a successor's last effect. That effect is listed all the same.
