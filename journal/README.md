@@ -119,6 +119,7 @@ Each file is named after its symptom.
 - [Two replaced keepers that start again](design/replaced-keepers.md)
 - [Restarts, repairs and moves are one operation](design/recovery.md)
 - [Evidence for a final rejection](design/rejections.md)
+- [The measurements of release 0.7 on one host](design/release-0.7-figures.md)
 - [The measurements of release 0.2](design/release-0.2-figures.md)
 - [The measurements of release 0.1](design/release-figures.md)
 - [Applying an entry where it lies](design/replica-cost.md)

@@ -129,4 +129,4 @@ Each cell has the thousands committed in a second, the p50 and the p99 in ms. Th
 | 270 | 207, 112, inf | 269, 10, 22 | 253, 39, inf | 262, 13, inf | 252, 65, inf | 259, 36, inf |
 | 300 | 208, 117, inf | 259, 89, inf | 294, 24, inf | 299, 12, 23 | 245, 90, inf | 298, 11, 21 |
 
-In each round the new build stalls at one or two steps, and is then quicker at a higher rate. Our guess is that the hot shard splits there. These runs did not keep their logs.
+In each round the new build stalls at one or two steps, and is then quicker at a higher rate. We guessed that the hot shard splits there, but nothing supports that. These runs did not keep their logs, and [a later one](release-0.7-figures.md#against-release-05-earlier-in-the-day) refused 95,000 calls at 270 with no split.
