@@ -90,6 +90,7 @@ Each file is named after its symptom.
 - [HTTP/2 lookups against real servers](design/http2-against-real-servers.md)
 - [Bounding the memory for IDs](design/id-cache.md)
 - [Cold rows: states as a cache, and an ordered table on the disk](design/cold-rows.md)
+- [Long runs: an hour, cards, and 30 million entities](design/long-runs.md)
 - [The ordered table: distant timers and names](design/ordered-table.md)
 - [Where a keeper's time goes](design/keeper-speed.md)
 - [What a leader spends on a commit](design/leader-speed.md)

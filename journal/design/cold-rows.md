@@ -179,7 +179,7 @@ All locators and changes together were then counted as 7 to 8.5 bytes for each o
 
 **Three bytes for two was too little.** Keepers with 2,048 MiB held 10 million accounts in 1,713 to 1,777 MiB, as the budget had reckoned. They evicted throughout the next 10 million, and ended at 2,351 to 2,417 MiB with hardly more counted.
 Ten million entities and timers more added nothing. So it is no leak, and it comes with the first lap of the clock. The likely cause is that the cache's pages are all about one size until then, and afterwards have every size, while a block that is freed serves only its own size.
-That was not confirmed by a profile. The worst keeper had 1.85 bytes resident for each byte of room, so the budget now reckons two. The same budget therefore caches a quarter fewer states.
+That was not confirmed by a profile. The worst keeper had 1.85 bytes resident for each byte of room, so the budget now reckons two. The same budget therefore caches a quarter fewer states, and the same 20 million accounts then ended at 1,827 to 1,891 MiB. [Long runs](long-runs.md) has the rest.
 
 | Option | Verdict |
 | --- | --- |

@@ -53,4 +53,4 @@ On 40 million accounts at 120, a build with no profile had 25/118 over 5 minutes
 leading lanes spent a quarter of their time polling and an eighth writing to sockets, and saves and merges took up to 2.6 cores. Nothing was changed. With a fresh profile on a quiet host, 5 minutes gave 8/18.
 
 The `steady-state` scenario at 60 was cut to 270 s and 200,000 accounts, as its checks take longer than its load. It had no error, its p99 went from 26 to 28, all 3.7 million repeated keys were refused, and the feed of 30 million commits was whole.
-But from the second third to the last, the keepers' disks grew by 10 to 15%, their memory by 7 to 16% and their open files by 11 to 16%. That compares from second 90, and so may only show logs and caches that still fill. The full twelve minutes have no result.
+But from the second third to the last, the keepers' disks grew by 10 to 15%, their memory by 7 to 16% and their open files by 11 to 16%. That compares from second 90, and so may only show logs and caches that still fill. The full twelve minutes have no result. [An hour](long-runs.md) has since shown why.

@@ -59,6 +59,6 @@ It committed 164, 19 and 87 thousand calls, against 148, 17 and 66 for that buil
 ## Open
 
 The second cause remains, and was most of the keepers' growth in that run. It is bounded by the work that a keeper admits, and does not grow with the number of calls. [One budget](../../design/cold-rows.md#one-budget) is to bound it by a setting.
-No run on a quiet host has yet shown memory level for an hour.
+No run on a quiet host has yet shown memory level for an hour. [One on a busy host](../../design/long-runs.md#an-hour) had two of three keepers grow by 5 and 11%, in a few steps.
 
 Tests: `a_trickle_of_blocking_work_does_not_keep_the_threads_of_a_burst` in `crates/server/src/threads.rs`, and `a_spare_thread_holds_no_memory` in `crates/sdk/src/worker/serving.rs`.

@@ -1,6 +1,6 @@
 # Spare files pile up under a steady load
 
-**Found by** the first [run of an hour](../../design/runs-on-many-machines.md#long-runs-on-one-host), at 60,000 calls a second, with keys and history that expired after minutes.
+**Found by** the first [run of an hour](../../design/long-runs.md), at 60,000 calls a second, with keys and history that expired after minutes.
 
 A keeper's runs and log were level from minute 4, at about 1.5 GB each. Its disk and its open files still grew until minute 16.
 
@@ -26,5 +26,7 @@ Meanwhile the keeper allocated and freed those blocks, which spares are there to
 | Expect the rows' size before compression | No. A run of busy states is far shorter than its changes, so it would take a long file and cut it short. |
 | Another fixed ratio | No. It depends on the handlers' data. |
 | **Expect what that table's latest spills came to** | **Chosen.** It is two numbers for each table of a shard, and replaces the constant. |
+
+With the fix, at half that rate, three keepers had 161 to 192 MB of spares in minutes 10 to 12, and no spare was over three minutes old. They had 124 to 159 MB four minutes before. The old build did not run at that rate.
 
 Test: `runs_of_rows_that_do_not_compress_reuse_the_files_of_expired_ones` in `crates/storage/src/tests/expiry.rs`. Its 30 runs left 29 spares before, and now leave one.
