@@ -1,6 +1,6 @@
 # A bank that could not accept connections left payouts unknown
 
-One overload of 24 keepers left 13,001 payouts `unknown`, and its reasons were not kept. Two later ones left 7,814 and 3,292 listed. Each had the reason "Connection timed out" or "Connection reset by peer",
+One overload of 24 keepers left 13,001 payouts `unknown`, and its reasons were not kept. Three later ones left 7,814, 3,292 and 1,868 listed. Each had the reason "Connection timed out" or "Connection reset by peer",
 and each lookup that was answered said that the bank had never seen the payout.
 
 **Cause.** The mock bank has one thread, and was given 16,000 payouts a second. Once it fell behind, each payout opened a connection, and its kernel counted 654,000 overflows of the queue of connections that wait to be accepted.
@@ -20,7 +20,7 @@ It shows on one host too. With `net.core.somaxconn` at 128 and a bank that is st
 
 **Cost.** A new connection takes one more round trip, and the server reads its first request in two pieces.
 
-**Measured.** Four runs with the fix, on the same machines and at the same rate, had no unknown payout. The bank's queue overflowed 49,000 to 260,000 times in each.
+**Measured.** Nine runs with the fix and 12 or 24 keepers had no unknown payout. In seven of them, the bank's queue overflowed 49,000 to 700,000 times.
 
 **What is left.** A bank that has a request and does not answer it in time still leaves it `unknown`, until the late answer comes.
 
