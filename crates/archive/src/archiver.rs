@@ -33,7 +33,8 @@ use crate::scrub::Scrub;
 use crate::succession;
 use crate::timeline::{NotIntact, Timeline};
 use crate::{
-    Location, cold_start, endings, expiry, fencing, freshness, history, identity, leaving, policy,
+    Location, cold_start, endings, expiry, fencing, freshness, history, horizon, identity, leaving,
+    policy,
 };
 
 const SHORTEST_CUT_PERIOD: Duration = Duration::from_millis(10);
@@ -464,7 +465,9 @@ impl Task {
         extras.set(CutExtra::Sizes(sizes));
         let (archiver, beginning) = (self.keeper, client.view().beginning);
         if previous.is_none() && succession::is_replacement(beginning) {
-            extras.set(CutExtra::BeganAfter(succession::ends_of_others(&self.timeline).await?));
+            let Timeline { location, id } = &self.timeline;
+            let ends = horizon::ends_of_earlier(location, beginning, Some(*id)).await?;
+            extras.set(CutExtra::BeganAfter(ends));
         }
         Ok(Cut {
             number,

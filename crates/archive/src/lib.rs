@@ -15,6 +15,7 @@
 //! | `archiver`, `heartbeat` | A keeper's loop: which keeper archives, and when. |
 //! | `cold_start` | Shows the last cut to shards that must not serve without it. |
 //! | `used_disks` | Keeps a restored disk from beginning a second timeline. |
+//! | `horizon` | Keeps it from beginning one after another has carried on its books. |
 //! | `policy` | Makes the shards hold their effects for the archive. |
 //! | `cutting`, `base` | Copy one cut, and one base, from the cluster. |
 //! | `patience` | Repeats one request of a long job. |
@@ -44,6 +45,7 @@ mod forgotten;
 mod freshness;
 mod heartbeat;
 mod history;
+mod horizon;
 mod identity;
 mod keeper;
 mod layout;
@@ -65,4 +67,4 @@ pub use self::location::Location;
 pub use self::recovery::{Later, Recovery, is_archive};
 pub use self::standby::{Setback, Standby};
 pub use self::timeline::last_heads;
-pub use self::used_disks::timeline_begun_with;
+pub use self::used_disks::find_objection;

@@ -18,7 +18,7 @@ use crate::layout::{Cut, Record};
 use crate::replay::{Deletions, Findings, Reader, Replay, Workplace, effects_of_damaged_cut};
 use crate::succession::Succession;
 use crate::timeline::{Timeline, timeline_named, timelines};
-use crate::{Location, choosing, endings, forgotten, leaving, succession};
+use crate::{Location, choosing, endings, forgotten, horizon, leaving, succession};
 
 const END_OF_TIME: &str = "2200-01-01T00:00:00Z";
 const CANNOT_LIST: &str =
@@ -125,6 +125,17 @@ impl Recovery {
 
     /// As `replay`, and stops the old cluster for good.
     pub fn replace(&mut self, later: Later) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
+        // It comes first, so that it has no timeline which the search for successors has missed.
+        let Timeline { location, id: own } = self.timeline.clone();
+        let mut seen = self.runtime.block_on(succession::ends(&location, |id| id != own))?;
+        let replacement = self.replay_and_fence(later)?;
+        seen.push((own, self.runtime.block_on(self.timeline.fence_number(&self.last))?));
+        let beginning = replacement.0.beginning(RestoreKind::Replacement);
+        self.runtime.block_on(horizon::note(&location, beginning, &seen))?;
+        Ok(replacement)
+    }
+
+    fn replay_and_fence(&mut self, later: Later) -> anyhow::Result<(Backup, Vec<EffectRow>)> {
         self.successors = self.runtime.block_on(self.find_successors(later))?;
         // A fence cannot be undone, so an archive that cannot be restored must be refused before it.
         let (replayed, known) = (self.replay_to_replace(later)?, self.last.number);
@@ -354,7 +365,7 @@ impl Recovery {
             if self.succession(timeline.id, last) == Some(Succession::Unordered) {
                 found.mark_as_possibly_booked();
             }
-            all.merge(found.of_successor(&own_effects, self.last.time()));
+            all.merge(found.of_successor(&own_effects));
         }
         Ok(all)
     }

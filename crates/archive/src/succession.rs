@@ -2,11 +2,14 @@
 //!
 //! Two clusters share no clock. So a replacement notes in its cuts how far every other timeline had come
 //! when it added its first, which puts the two in order. Where no note does, no time may hide an effect.
+//! Its restore has answered for all that it notes, as [`horizon`](crate::horizon) lets it add no cut otherwise.
 
 use futures_util::future::join_all;
 use twinrun_proto::TimelineId;
+use twinrun_proto::effect::Salt;
 use twinrun_proto::timeline::{Beginning, RestoreKind};
 
+use crate::Location;
 use crate::layout::Cut;
 use crate::timeline::{Timeline, timelines};
 
@@ -14,9 +17,19 @@ pub fn is_replacement(beginning: Beginning) -> bool {
     matches!(beginning, Beginning::Restore { kind: RestoreKind::Replacement, .. })
 }
 
-/// The number of each other timeline's last record.
-pub async fn ends_of_others(own: &Timeline) -> anyhow::Result<Vec<(TimelineId, u64)>> {
-    let others = timelines(&own.location, |id| id != own.id).await?;
+/// A replacement keeps its original's salt, whereas a copy or a new cluster draws its own.
+pub fn is_replacement_with(salt: Option<Salt>, cut: &Cut) -> bool {
+    is_replacement(cut.beginning) && cut.manifest.salt == salt
+}
+
+/// The number of each timeline's last record.
+pub type Ends = Vec<(TimelineId, u64)>;
+
+pub async fn ends(
+    location: &Location,
+    is_wanted: impl Fn(TimelineId) -> bool,
+) -> anyhow::Result<Ends> {
+    let others = timelines(location, is_wanted).await?;
     let numbers = join_all(others.iter().map(Timeline::last_number)).await;
     // One that cannot be read may be another user's.
     let ends = others.iter().zip(numbers).filter_map(|(it, last)| Some((it.id, last.ok()??)));
@@ -36,11 +49,10 @@ pub enum Succession {
 /// `None` if the timeline `other`, which ends with the cut `last`, has not had the books of the timeline
 /// `own` at any time since its cut `target`.
 pub fn of(other: TimelineId, last: &Cut, own: TimelineId, target: &Cut) -> Option<Succession> {
-    // A replacement keeps its original's salt, whereas a copy or a new cluster draws its own.
-    if !is_replacement(last.beginning) || last.manifest.salt != target.manifest.salt {
+    if !is_replacement_with(target.manifest.salt, last) {
         return None;
     }
-    // So a timeline that replaced none is where these books began.
+    // A timeline that replaced none is where these books began.
     if !is_replacement(target.beginning) || last.began_after(own, target.number) {
         return Some(Succession::Later);
     }

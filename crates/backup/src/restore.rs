@@ -109,7 +109,7 @@ impl Backup {
         view
     }
 
-    pub(crate) fn beginning(&self, kind: RestoreKind) -> Beginning {
+    pub fn beginning(&self, kind: RestoreKind) -> Beginning {
         let Manifest { salt, may_have_padded_keys, .. } = self.manifest;
         // Keepers that were given different logs must refuse each other.
         let seal =

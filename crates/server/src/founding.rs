@@ -56,7 +56,7 @@ impl Newcomer {
     ) -> Self {
         let find_use = sidecar.and_then(|it| it.find_use.clone());
         let has_archive = sidecar.is_some_and(|it| it.find_use.is_some());
-        let use_check = UseCheck::new(past.restore_of(node.id()), find_use).into();
+        let use_check = UseCheck::new(past.restore_of(node.id()), past.holds(), find_use).into();
         let (config, past) = (config.into(), past.into());
         Self { node, config, data_dir, past, use_check, has_archive, view: Arc::default() }
     }

@@ -9,16 +9,18 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::bail;
 use futures_util::future::BoxFuture;
 use twinrun_net::Node;
-use twinrun_proto::timeline::{Filling, RestoreId};
+use twinrun_proto::NodeId;
+use twinrun_proto::timeline::{Beginning, Filling, RestoreId};
 use twinrun_proto::version::Version;
 use twinrun_proto::view::View;
-use twinrun_proto::{NodeId, TimelineId};
 
 use crate::data_dir::{DataDir, Past};
 
-/// Looks in the archive for the history that has begun with a restored disk.
-pub type FindUse =
-    Arc<dyn Fn(Filling) -> BoxFuture<'static, anyhow::Result<Option<TimelineId>>> + Send + Sync>;
+/// Looks in the archive for a history that has begun with a restored disk, or has carried on its books
+/// since the restore. It gives the refusal in words.
+pub type FindUse = Arc<
+    dyn Fn(Filling, Beginning) -> BoxFuture<'static, anyhow::Result<Option<String>>> + Send + Sync,
+>;
 
 /// For the view that a restore writes to this keeper's disk.
 pub fn note_restore(view: &mut View, keeper: NodeId) {
@@ -44,32 +46,28 @@ pub fn identify_restore(past: &mut Past, data_dir: &DataDir, node: &Node) -> any
 pub struct UseCheck {
     /// `None` unless the keeper has both a restored disk and an archive.
     question: Option<(RestoreId, FindUse)>,
+    holds: Beginning,
     is_unused: AtomicBool,
 }
 
 impl UseCheck {
-    pub fn new(restore: Option<RestoreId>, find_use: Option<FindUse>) -> Self {
-        Self { question: restore.zip(find_use), is_unused: AtomicBool::new(false) }
+    pub fn new(restore: Option<RestoreId>, holds: Beginning, find_use: Option<FindUse>) -> Self {
+        Self { question: restore.zip(find_use), holds, is_unused: AtomicBool::new(false) }
     }
 
     pub fn has_passed(&self) -> bool {
         self.question.is_none() || self.is_unused.load(Ordering::Relaxed)
     }
 
-    /// Fails if a history has begun with this disk. An archive that cannot be read settles nothing.
+    /// Fails if the archive shows that this disk is outdated. An archive that cannot be read settles nothing.
     pub async fn run(&self) -> anyhow::Result<()> {
         let Some((restore, find_use)) = self.question.as_ref().filter(|_| !self.has_passed())
         else {
             return Ok(());
         };
-        match find_use(restore.filling()).await {
+        match find_use(restore.filling(), self.holds).await {
             Ok(None) => self.is_unused.store(true, Ordering::Relaxed),
-            Ok(Some(timeline)) => bail!(
-                "the archive shows that timeline {timeline} has begun with this restored disk, so it \
-                 is a snapshot or a copy that lacks the commits since; start the keepers on the disks \
-                 that served last or, if those are lost, restore the archive with `--replaces \
-                 --timeline {timeline}`"
-            ),
+            Ok(Some(refusal)) => bail!(refusal),
             Err(error) => tracing::warn!(
                 error = format!("{error:#}"),
                 "a restored disk waits for the archive to be read"

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use twinrun_archive::{Archiver, Places, Settings, timeline_begun_with};
+use twinrun_archive::{Archiver, Places, Settings, find_objection};
 use twinrun_server::{FindUse, Sidecar};
 
 #[derive(clap::Args)]
@@ -18,7 +18,7 @@ pub fn run(Args { server, archive }: Args) -> anyhow::Result<()> {
     let (archiver, places) = (Archiver::new(archive)?, Places::in_data_dir(&server.data_dir));
     let find_use = archiver.as_ref().map(|archiver| -> FindUse {
         let location = archiver.location().clone();
-        Arc::new(move |filling| Box::pin(timeline_begun_with(location.clone(), filling)))
+        Arc::new(move |filling, holds| Box::pin(find_objection(location.clone(), filling, holds)))
     });
     let sidecar = (archiver.is_some() || places.may_have_any()).then(|| Sidecar {
         find_use,

@@ -42,8 +42,48 @@ Whoever restored twice under release 0.6 and kept the middle timeline gets its p
 
 **Tests.** `a_cut_that_is_dated_ahead_hides_no_cluster_that_ran_beside_it`, `…_no_successor_that_has_no_note_of_it` and `…_no_successor_that_is_deleted_at_once`.
 
+## A replacement that started late hid a payout
+
+A was restored as B and as C. B started, paid and was lost, and only then did C start. C's first cut noted that B had ended, so a restore of C ignored B. C itself served with no warning, and its books lacked the payout.
+
+**Cause.** The note stood for two facts: that B was earlier, and that C's restore had answered for B. It is taken at the first cut, so only the first was true.
+
+**Invariant.** A timeline's cuts call another with the same books earlier only if its restore has seen all of that one, or has read no archive and so left everything later to the operator.
+
+**Fix.** A restore writes how far it has seen each timeline, in `restore-SEAL`. Its disks refuse to start if another with their books has come further, and so does their first cut. See `crates/archive/src/horizon.rs`.
+
+| Not chosen | Why |
+| --- | --- |
+| Note only the timelines that are fenced at the first cut | B may be fenced between C's restore and C's start. |
+| Let C start, and call the two unordered | C would pay a caller's repeat again before any restore. |
+| Carry what the restore saw on the disks | It changes the view's format, and keepers that restore one by one see different ends. |
+| Name the note after each disk | The archiver would have to join several. Disks with one seal are alike, so the latest restore speaks for all. |
+
+| Case | What happens |
+| --- | --- |
+| One restore, a promotion, or a chain of them | Each restore has seen all earlier timelines, so it starts. |
+| A second restore that never starts | It has no timeline, and stops nobody. |
+| Two that start at once | If neither sees a cut of the other, they are unordered. Otherwise the slower one adds no cut, and sends nothing. |
+| Disks that release 0.6 restored, or a backup's | They have no note, and start as before. |
+
+**Cost.** A restore lists the timelines once more, and leaves one small object for good.
+
+**Tests.** `restored_disks_do_not_start_once_another_timeline_has_carried_on_their_books` and `overtaken_disks_that_have_got_past_their_start_add_no_cut`.
+The test of two clusters side by side now deletes the restores' notes, or its second would not start.
+
+## A corrected clock called a booked payout missing
+
+A paid while its clocks were ahead, and they were then corrected. A successor had a note of that payout. A restore of A's last cut listed it as missing from the books, as it was dated after that cut.
+
+**Fix.** No time counts any more. A successor's stopped row is dropped if the restored timeline's log has that very effect, or has its key and request while the row has no claim and nobody has said that it was performed. Every other one is listed as possibly booked, as it may be from before that log.
+
+**Cost.** The payouts of a deleted successor are now marked as possibly booked too.
+
+**Tests.** `a_corrected_clock_does_not_list_a_payout_that_the_log_shows` and `…_call_a_payout_from_before_the_base_missing`. The exact match alone would fail the second.
+
 ## What is left
 
 - A deleted timeline takes the payouts that no later one has a note of with it, whatever the clocks said.
-- If all clocks were ahead, a successor's withheld repeat is taken for the restored timeline's own effect when it has that key and request. If an operator has paid it by hand and never settled it, nothing in the archive says so, and it is not listed.
+- Disks with no note of their restore still start after another timeline has paid, and call it earlier.
+- A successor's repeat that was never tried is taken for the restored timeline's own effect when it has that key and request. If an operator has paid it by hand and never settled it, nothing in the archive says so, and it is not listed.
 - By reading, the time for which a deletion's repeated work is doubted runs from the restored cut's time to a successor's last effect. That effect is listed all the same.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use twinrun_keeper::image::EffectRow;
 use twinrun_proto::audit::Operation;
 use twinrun_proto::effect::EffectKey;
-use twinrun_proto::{Entity, Name, Seal, Timestamp};
+use twinrun_proto::{Entity, Name, Seal};
 use twinrun_shard::rows::{EffectExtra, Kind, Stage};
 
 /// A key alone names no payment, as after a loss or a restore it may be given another request.
@@ -87,23 +87,23 @@ impl Findings {
         Self { noted: BTreeMap::new(), ..self }
     }
 
-    /// For a successor of the timeline that is restored, whose log shows the effects `own` and ends at `end`.
-    /// Those the successor was only handed, and never sent. The rest of what it was handed stays, as the
-    /// timeline that sent it may have left the archive, and its time may be by another clock.
+    /// For a successor of the timeline that is restored, whose log shows the effects `own`. Those the
+    /// successor was only handed, and never sent. The rest of what it was handed stays, as the timeline
+    /// that sent it may have left the archive. It may also be from before that log, and no time can tell.
     #[must_use]
-    pub fn of_successor(mut self, own: &[EffectRow], end: Timestamp) -> Self {
+    pub fn of_successor(mut self, own: &[EffectRow]) -> Self {
         let makings = BTreeSet::from_iter(own.iter().map(making));
         let identities = BTreeSet::from_iter(own.iter().map(identity));
         for rows in [&mut self.open, &mut self.noted] {
             rows.retain(|id, row| {
-                let may_be_own = row.is_stopped && row.issued <= end;
-                if may_be_own {
+                if row.is_stopped {
                     row.extras.set(EffectExtra::MayBeBooked);
                 }
                 // One that was on its way in a part has its call's time, and not that of its own row.
-                let is_own = makings.contains(&making(row))
-                    || identities.contains(id) && !is_said_to_be_performed(row);
-                row.may_have_happened() && !(may_be_own && is_own)
+                let is_untried = row.claims.is_empty() && !is_said_to_be_performed(row);
+                let is_own =
+                    makings.contains(&making(row)) || identities.contains(id) && is_untried;
+                row.may_have_happened() && !(row.is_stopped && is_own)
             });
         }
         self

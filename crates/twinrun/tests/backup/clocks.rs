@@ -40,10 +40,19 @@ fn a_fast_clock_dates_no_cut_and_no_audit_record_and_erases_nothing() {
 }
 
 pub fn run_a_day_ahead(site: &Site) {
+    run_hours_ahead(site, 24);
+}
+
+pub fn run_hours_ahead(site: &Site, hours: u64) {
     for nodes in ["keepers", "workers"] {
-        site.run(&format!("fault inject {nodes} clock_skew --ms 86400000"));
+        site.run(&format!("fault inject {nodes} clock_skew --ms {}", hours * 3_600_000));
     }
-    eventually("a cut is dated a day ahead", || is_dated_ahead(site) == Some(true));
+    eventually("a cut is dated ahead", || is_dated_ahead(site) == Some(true));
+}
+
+pub fn correct_clocks(site: &Site) {
+    site.run("fault clear");
+    eventually("a cut has a true time", || is_dated_ahead(site) == Some(false));
 }
 
 fn is_dated_ahead(site: &Site) -> Option<bool> {
@@ -57,8 +66,7 @@ fn cuts_get_true_times_again_once_all_clocks_are_corrected() {
     site.fund("before", 1);
     await_archive(&site);
     run_a_day_ahead(&site);
-    site.run("fault clear");
-    eventually("a cut has a true time", || is_dated_ahead(&site) == Some(false));
+    correct_clocks(&site);
     site.fund("after", 1);
     let time = await_archive(&site);
     await_archive(&site);

@@ -1,15 +1,17 @@
 //! Restores after restores list each effect that may have been sent, and no other.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use twinrun_local::Cluster;
 
 use crate::archive::{archived, await_archive, payout, restore, sorted_files, start};
 use crate::callees_effects::{assert_all_unknown, pay_across_a_cut_with_parts};
-use crate::clocks::run_a_day_ahead;
-use crate::site::{Site, eventually};
+use crate::clocks::{correct_clocks, run_a_day_ahead, run_hours_ahead};
+use crate::cold_start::{give_keepers, restart_keepers_in_turn};
+use crate::site::{Site, eventually, options};
 
 /// The timelines of one set of books, which share an archive.
 struct Family {
@@ -65,6 +67,13 @@ impl Family {
             sorted_files(&self.archive.join(&self.timelines[nth]).join("cuts/000000/000"));
         cuts.retain(|it| !it.to_str().unwrap().contains('#'));
         cuts.iter().rev().skip(1).for_each(|it| fs::remove_file(it).unwrap());
+    }
+
+    /// As if release 0.6 had made them, so that nothing keeps their disks from starting.
+    fn delete_notes_of_restores(&self) {
+        let mut notes = sorted_files(&self.archive);
+        notes.retain(|it| it.file_name().unwrap().to_str().unwrap().starts_with("restore-"));
+        notes.iter().for_each(|it| fs::remove_file(it).unwrap());
     }
 
     fn last_folder(&self) -> PathBuf {
@@ -471,6 +480,7 @@ fn a_cut_that_is_dated_ahead_hides_no_cluster_that_ran_beside_it() {
     let folder = family.last_folder();
     family.replace(0, &[]).unwrap();
     let ahead = family.start_last();
+    family.delete_notes_of_restores();
     let beside = Site::start(&folder, archived(&family.archive, "24h"));
     family.note_timeline_of(&beside);
     beside.run("service resume *");
@@ -487,4 +497,85 @@ fn a_cut_that_is_dated_ahead_hides_no_cluster_that_ran_beside_it() {
     let later = report["later_effects"].as_array().unwrap().iter();
     let later = later.map(|it| json!([it["idempotency_key"], it["may_be_booked"]]));
     assert_eq!(Value::from_iter(later), json!([["rent", true]]));
+}
+
+/// The first timeline was restored twice. The second has paid the rent, and is not fenced. Also gives the
+/// disks of the other restore, which have never started.
+fn overtaken_restore() -> (Family, PathBuf) {
+    let (mut family, first) = Family::found();
+    drop(first);
+    family.replace(0, &[]).unwrap();
+    let overtaken = family.last_folder();
+    family.replace(0, &[]).unwrap();
+    let second = family.start_last();
+    second.run("service resume *");
+    pay(&second, "rent", 1);
+    (family, overtaken)
+}
+
+fn assert_is_overtaken(family: &Family, disks: &Path) {
+    let mut options = options(disks);
+    archived(&family.archive, "24h")(&mut options);
+    let refused = format!("{:#}", Cluster::start(options).err().expect("the disks have started"));
+    let reason = format!("timeline {} has carried on these books since", family.timelines[1]);
+    assert!(refused.contains(&reason), "{refused}");
+}
+
+#[test]
+fn restored_disks_do_not_start_once_another_timeline_has_carried_on_their_books() {
+    let (mut family, overtaken) = overtaken_restore();
+    assert_is_overtaken(&family, &overtaken);
+    family.replace(1, &[]).unwrap();
+    assert_is_overtaken(&family, &overtaken);
+    assert_eq!(family.replace(0, &[]).unwrap(), ["rent"]);
+    assert_is_overtaken(&family, &overtaken);
+    assert_eq!(family.start_last().effect_keys("conflict").len(), 1);
+}
+
+/// Its first cut would say that the other timeline was earlier, and so hide the rent from its restore.
+#[test]
+fn overtaken_disks_that_have_got_past_their_start_add_no_cut() {
+    let (family, overtaken) = overtaken_restore();
+    let mut site = Site::start(&overtaken, |_| {});
+    give_keepers(&mut site, Some(&family.archive));
+    restart_keepers_in_turn(&mut site);
+    let reason = format!("timeline {} has carried on these books", family.timelines[1]);
+    eventually(&reason, || {
+        let mut keepers = site.cluster.manifest().keepers();
+        keepers.any(|it| fs::read_to_string(&it.log).unwrap().contains(&reason))
+    });
+    let cuts = family.archive.join(site.client.view().history.to_string()).join("cuts");
+    assert!(!twinrun_files::exists(&cuts).unwrap());
+}
+
+/// The first timeline has paid while its clocks were ahead, and has had them corrected. The second lacks
+/// that payout, and is fenced. Gives `may_be_booked` of each effect that a restore of the first then lists.
+fn listed_after_clocks_were_ahead(hours: u64) -> Vec<Value> {
+    let (mut family, first) = Family::found();
+    let before = await_archive(&first);
+    await_archive(&first);
+    run_hours_ahead(&first, hours);
+    first.invoke("account/a payout", "rent", payout(1));
+    eventually("it is paid", || first.payouts() == 1 && first.export().all("effect").is_empty());
+    correct_clocks(&first);
+    await_archive(&first);
+    drop(first);
+    assert_eq!(family.replace(0, &["--until", &before]).unwrap(), ["rent"]);
+    drop(family.start_last());
+    family.replace(1, &[]).unwrap();
+    let flags = ["--replaces", "--timeline", &family.timelines[0]];
+    let report = restore(&family.archive, &family.dir.path().join("last"), &flags).unwrap();
+    let later = report["later_effects"].as_array().unwrap().iter();
+    later.map(|it| it["may_be_booked"].clone()).collect()
+}
+
+#[test]
+fn a_corrected_clock_does_not_list_a_payout_that_the_log_shows() {
+    assert_eq!(listed_after_clocks_were_ahead(2), [true; 0]);
+}
+
+/// Each step of a day begins a base, so the log since the last one lacks the payout.
+#[test]
+fn a_corrected_clock_does_not_call_a_payout_from_before_the_base_missing() {
+    assert!(!listed_after_clocks_were_ahead(24).contains(&json!(false)));
 }
