@@ -84,7 +84,7 @@ A paid while its clocks were ahead, and they were then corrected. A successor ha
 ## What is left
 
 - A deleted timeline takes the payouts that no later one has a note of with it, whatever the clocks said.
-- Disks with no note of their restore still start after another timeline has paid, and call it earlier.
-- A restore with `--ignore-later` can give the very disks that an earlier one with no `--ended` gave, and then lets those start too. Both have told the operator to check each service's records.
+- Disks with no note of their restore still start after another timeline has paid, and call it earlier. See `known_issue_a_backups_disks_do_not_start_once_another_timeline_has_paid`.
+- A restore with `--ignore-later` can give the very disks that an earlier one with no `--ended` gave, and then lets those start too. Both have told the operator to check each service's records. See `known_issue_a_restore_that_ignores_later_effects_lets_no_overtaken_disks_start`.
 - A successor's repeat that was never tried is taken for the restored timeline's own effect when it has that key and request. If an operator has paid it by hand and never settled it, nothing in the archive says so, and it is not listed.
 - By reading, the time for which a deletion's repeated work is doubted runs from the restored cut's time to a successor's last effect. That effect is listed all the same.

@@ -548,6 +548,45 @@ fn overtaken_disks_that_have_got_past_their_start_add_no_cut() {
     assert!(!twinrun_files::exists(&cuts).unwrap());
 }
 
+/// Starts disks that lack the second timeline's payout, and restores the timeline that they begin.
+fn assert_late_start_hides_no_payout(mut family: Family, disks: &Path) {
+    let mut options = options(disks);
+    archived(&family.archive, "24h")(&mut options);
+    if Cluster::start(options).is_err() {
+        return;
+    }
+    family.note_timeline_of(&Site::start(disks, archived(&family.archive, "24h")));
+    assert!(family.replace(2, &[]).unwrap() == ["rent"], "a payout is hidden");
+}
+
+/// Both restores give the same disks, which share a note.
+#[test]
+#[should_panic(expected = "a payout is hidden")]
+fn known_issue_a_restore_that_ignores_later_effects_lets_no_overtaken_disks_start() {
+    let (mut family, overtaken) = overtaken_restore();
+    family.replace(1, &[]).unwrap();
+    family.replace(0, &["--until", "2200-01-01T00:00:00Z", "--ignore-later"]).unwrap();
+    assert_late_start_hides_no_payout(family, &overtaken);
+}
+
+/// A backup's restore reads no archive, so nothing says what it has seen.
+#[test]
+#[should_panic(expected = "a payout is hidden")]
+fn known_issue_a_backups_disks_do_not_start_once_another_timeline_has_paid() {
+    let (mut family, first) = Family::found();
+    let [backup, overtaken] = ["backup", "overtaken"].map(|it| family.dir.path().join(it));
+    first.backup(&backup);
+    drop(first);
+    restore(&backup, &overtaken, &["--replaces"]).unwrap();
+    family.replace(0, &[]).unwrap();
+    let second = family.start_last();
+    second.run("service resume *");
+    pay(&second, "rent", 1);
+    drop(second);
+    family.replace(1, &[]).unwrap();
+    assert_late_start_hides_no_payout(family, &overtaken);
+}
+
 /// The first timeline has paid while its clocks were ahead, and has had them corrected. The second lacks
 /// that payout, and is fenced. Gives `may_be_booked` of each effect that a restore of the first then lists.
 fn listed_after_clocks_were_ahead(hours: u64) -> Vec<Value> {
@@ -555,6 +594,7 @@ fn listed_after_clocks_were_ahead(hours: u64) -> Vec<Value> {
     let before = await_archive(&first);
     await_archive(&first);
     run_hours_ahead(&first, hours);
+    await_archive(&first);
     first.invoke("account/a payout", "rent", payout(1));
     eventually("it is paid", || first.payouts() == 1 && first.export().all("effect").is_empty());
     correct_clocks(&first);
