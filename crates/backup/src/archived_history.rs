@@ -126,7 +126,8 @@ impl Holdings {
                     && let Content::Entity(entity, record) = Content::of(row)?
                 {
                     deleted.extend(record.is_deleted().then_some(entity));
-                } else if let Some(deletion) = DeletionKey::read(row)? {
+                } else if let Some(deletion) = DeletionKey::read(row)?.filter(|it| it.erases_rows())
+                {
                     holdings.awaiting_erasure.insert(deletion.entity);
                 } else if Rejoining::concerns(row)? {
                     holdings.places.push(row.clone());

@@ -13,7 +13,7 @@ pub struct Due(BTreeMap<Seal, Vec<Deletion>>);
 impl Due {
     pub fn new(deletions: &[Deletion]) -> Self {
         let mut by_name = BTreeMap::<_, Vec<Deletion>>::new();
-        for deletion in deletions {
+        for deletion in deletions.iter().filter(|it| it.erases_rows()) {
             let alike = by_name.entry(seal_of(deletion.entity.as_str())).or_default();
             match alike.iter_mut().find(|it| it.entity == deletion.entity) {
                 Some(known) if known.version >= deletion.version => {}

@@ -17,6 +17,17 @@ pub struct Deletion {
     pub version: u64,
 }
 
+impl Deletion {
+    /// It erases no row, and only has the replicas purge their files. So the entity may be alive.
+    pub(crate) fn of_copy(entity: Entity, at: Timestamp) -> Self {
+        Self { at: at.0, entity, version: 0 }
+    }
+
+    pub fn erases_rows(&self) -> bool {
+        self.version > 0
+    }
+}
+
 /// When the shard last ended an erasure. Each replica then purges its files.
 #[derive(Serialize)]
 pub struct ErasedKey;

@@ -10,8 +10,8 @@ use twinrun_proto::{Entity, Seal, ShardId, codec};
 
 use crate::context::Context;
 use crate::rows::{
-    BookKey, OutboundKey, SharedStateKey, SharedTypeKey, Sharing, SharingKey, Unconfirmed,
-    UnconfirmedKey, decode,
+    BookKey, Deletion, OutboundKey, SharedStateKey, SharedTypeKey, Sharing, SharingKey,
+    Unconfirmed, UnconfirmedKey, decode,
 };
 use crate::sends::{Control, Inbox, Outbox, SharedMessage};
 use crate::tables::Tables;
@@ -177,8 +177,21 @@ pub(super) fn other_shards(cx: &Context, at_least: u16) -> impl Iterator<Item = 
 }
 
 fn keep(cx: &mut Context, News { states, types }: News) -> Result<News, Damaged> {
+    states.iter().try_for_each(|heard| purge_if_deleted(cx, heard))?;
     let (states, types) = cx.tables.merge_shared(states, types)?;
     Ok(News { states, types })
+}
+
+/// A state that loses to a deletion stays in the shard's files. The deletion's own erasure may not take it
+/// out, as a recovered shard may have lost that, or may tell its old copy after the others' have ended.
+fn purge_if_deleted(cx: &mut Context, heard: &SharedState) -> Result<(), Damaged> {
+    let Some(known) = cx.tables.get(&SharedStateKey(heard.entity.as_str()))? else { return Ok(()) };
+    let (loser, winner) =
+        if heard.is_later_than(&known) { (&known, heard) } else { (heard, &known) };
+    if loser.record.is_some() && winner.record.is_none() {
+        cx.tables.await_erasure(&Deletion::of_copy(heard.entity.clone(), cx.entry.at))?;
+    }
+    Ok(())
 }
 
 fn tell(

@@ -9,12 +9,13 @@ use twinrun_ledger::BankPayout;
 use twinrun_proto::client::Sends;
 use twinrun_proto::fault::{Fault, FaultKind, Pattern};
 use twinrun_proto::limits::{SHARED_BYTES, SHARED_STATE_BYTES};
-use twinrun_proto::view::Shape;
+use twinrun_proto::retention::RetentionEdit;
+use twinrun_proto::view::{Change, Shape};
 use twinrun_proto::{BuildId, Entity, ShardId};
 
 use super::puppets::app;
 use super::stage::{SECOND, stage_on};
-use crate::{Cluster, Plan, Services};
+use crate::{Cluster, Image, Plan, Services};
 
 /// `S` says whether a handler knows that it is shared.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -189,6 +190,29 @@ impl Cluster {
                 *message = "Pong".into();
             }
         });
+    }
+
+    /// Has this shard lose all that it commits meanwhile.
+    fn recover_without(&mut self, shard: ShardId, meanwhile: impl FnOnce(&mut Self)) {
+        self.run_for(SECOND);
+        let leader = self.leader(&Entity::new("rate", &key_in("rate", shard.0)).unwrap());
+        let mut keepers = self.keepers();
+        keepers.sort_by_key(|it| Some(*it) == leader);
+        self.withhold_log(shard, keepers[0]);
+        meanwhile(self);
+        self.cut_power(keepers[0]);
+        self.world.network.tampering = None;
+        keepers[1..].iter().for_each(|keeper| self.swap_disk(*keeper, Image::default()));
+        keepers.iter().for_each(|keeper| self.restart(*keeper));
+        self.run_for(2 * SECOND);
+        assert_eq!(self.recover_all(), Ok(()));
+        self.run_for(6 * SECOND);
+        assert!(self.search_for_half_done_calls().is_ok());
+    }
+
+    fn erase_within(&mut self, seconds: u32) {
+        let edit = RetentionEdit { erase_within_s: Some(seconds), ..Default::default() };
+        self.enact(Change::EditRetention(edit));
     }
 
     fn revive_shards(&mut self) {
@@ -473,4 +497,38 @@ fn a_restored_shard_runs_no_reader_on_a_copy_that_the_cut_has_left_behind() {
 
     cluster.revive_shards();
     assert_eq!(cluster.buy(2, &[]), Ok(vec![0, 1, 9]), "the sends have kept their order");
+}
+
+#[test]
+fn the_old_copy_of_a_shard_that_has_lost_a_deletion_is_erased_in_every_shard() {
+    let (mut cluster, rate, secret) = (market(), key_in("rate", 1), 8_765_432_112_345_678);
+    cluster.erase_within(4);
+    cluster.set_rate(&rate, secret);
+    assert_eq!(cluster.rate_in(0, &rate), secret);
+    let secrets = [format!("\"value\":{secret}")];
+    assert!(cluster.find_on_disks(&secrets).is_some());
+    cluster.recover_without(ShardId(0), |it| {
+        let deletion = Invocation::of_deletion(Entity::new("rate", &rate).unwrap(), "end");
+        assert!(it.succeeds(&deletion.into()));
+        it.run_for(30 * SECOND);
+    });
+    assert_eq!(cluster.rate_in(0, &rate), 0);
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.find_on_disks(&secrets), None);
+}
+
+/// Its copies look like those of a deleted entity.
+#[test]
+fn a_rate_that_has_lost_all_its_commits_keeps_the_replies_of_its_new_ones() {
+    let (mut cluster, rate) = (market(), key_in("rate", 0));
+    cluster.erase_within(60);
+    cluster.rate_in(1, &rate);
+    cluster.recover_without(ShardId(0), |it| it.set_rate(&rate, 7));
+    assert_eq!(cluster.rate_in(1, &rate), 0);
+    let write = cluster.order_to("rate", &rate, "set", 8);
+    assert!(cluster.succeeds(&write));
+    let has_erased = |it: &Cluster| it.tally().marks.contains_key("an erasure has ended");
+    assert!(!has_erased(&cluster) && cluster.run_until(60 * SECOND, has_erased));
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.succeeds(&write));
 }
