@@ -173,6 +173,8 @@ impl Version {
     pub const REVOKED_DENIALS: Self = Self::RELEASE_0_7;
     /// A recovered shard reports a send as lost if only a child of its sender's shard remembers it.
     pub const REPORTED_TORN_SENDS: Self = Self::RELEASE_0_7;
+    /// A salvaged child invokes the outcome handlers whose sends it has lost.
+    pub const RETOLD_OUTCOMES: Self = Self::RELEASE_0_7;
     /// A recovered shard's feed waits for the search, and gives no commit that a child has undone.
     pub const UNFED_UNDONE_COMMITS: Self = Self::RELEASE_0_6;
     /// Leaders log for how long they have put a suspended invocation off.

@@ -1,9 +1,12 @@
 //! The receiver's side of a stream: it takes batches in order, and keeps each send until it ends.
 
+use std::collections::BTreeSet;
+
 use bumpalo::Bump;
 use twinrun_proto::admin::Mark;
 use twinrun_proto::commits::Rerun;
 use twinrun_proto::disk::{Damaged, Hasher};
+use twinrun_proto::effect::EffectKey;
 use twinrun_proto::positions::Positions;
 use twinrun_proto::proof::{Conclusion, End, Statement};
 use twinrun_proto::request::{Bounce, Purpose};
@@ -94,6 +97,16 @@ impl<'e> Inbox<'e> {
             }
         }
         Ok(self.queue.still_fresh().any(|it| is_it(&it.send.to_pending())))
+    }
+
+    /// Those that a send is about, whether it waits or is parked. It reads the whole queue.
+    pub fn queued_effects(&mut self, cx: &mut Context) -> Result<BTreeSet<EffectKey>, Damaged> {
+        let fresh = self.queue.still_fresh().filter_map(|it| it.send.purpose.effect());
+        let mut effects = BTreeSet::from_iter(fresh);
+        for row in cx.tables.book_under(&[QueuedKey::PREFIX])? {
+            effects.extend(QueuedKey::decode(&row.value)?.send.purpose.effect());
+        }
+        Ok(effects)
     }
 
     /// Ends a send that has committed, or that had nothing to do.

@@ -138,7 +138,7 @@ pub(crate) fn receive(
         | Control::Shared(_)
         | Control::CaughtUp(_) => unreachable!("it is not about a split"),
         Control::Forget => salvage::forget(cx),
-        Control::AdoptSalvaged(routes) => salvage::adopt(cx, outbox, routes),
+        Control::AdoptSalvaged(routes) => salvage::adopt(cx, inbox, outbox, routes),
     }
 }
 

@@ -14,13 +14,14 @@ use twinrun_proto::version::Version;
 use super::transfer::{reroute, ship};
 use super::{child, fork};
 use crate::context::{Context, Halt};
+use crate::effects::Effects;
 use crate::entry::split::SalvageStep;
 use crate::history;
 use crate::rows::{
     ClaimedInKey, Home, KeptKey, Layout, LostRelease, LostReleaseKey, ParentsEnds, ParentsEndsKey,
     SalvageKey, SearchedKey, Splitting, UnsettledRelease, UnsettledReleaseKey,
 };
-use crate::sends::{Control, Outbox, first_position, torn};
+use crate::sends::{Control, Inbox, Outbox, first_position, torn};
 use crate::shared;
 use crate::tables::Tables;
 
@@ -263,7 +264,12 @@ pub(super) fn forget(cx: &mut Context) -> Result<(), Damaged> {
 }
 
 /// If this shard has split again in commits that it has lost, its leader goes on to salvage that split.
-pub(super) fn adopt(cx: &mut Context, outbox: &mut Outbox, routes: SlotMap) -> Result<(), Damaged> {
+pub(super) fn adopt(
+    cx: &mut Context,
+    inbox: &mut Inbox,
+    outbox: &mut Outbox,
+    routes: SlotMap,
+) -> Result<(), Damaged> {
     if cx.layout().owned.is_some() {
         return Ok(());
     }
@@ -274,5 +280,9 @@ pub(super) fn adopt(cx: &mut Context, outbox: &mut Outbox, routes: SlotMap) -> R
     // It has deleted its copies, and its parent may have lost some.
     shared::comparison::doubt_copies(cx)?;
     crate::indexes::doubt_coverage(cx)?;
+    if cx.entry.version >= Version::RETOLD_OUTCOMES {
+        let queued = inbox.queued_effects(cx)?;
+        Effects { cx, outbox }.retell_lost_outcomes(&queued)?;
+    }
     crate::sends::link_early_sends(cx)
 }

@@ -1,11 +1,13 @@
 //! Sends that reach a shard after their entity has left it.
 
 use twinrun_proto::atomic::{Hosted, Wanted};
-use twinrun_proto::effect::EffectId;
+use twinrun_proto::effect::{ClaimReport, EffectId, EffectKey, Fate, Token};
+use twinrun_proto::outcome::Commit;
 use twinrun_proto::stream::SendId;
+use twinrun_proto::time::WitnessedTime;
 
 use super::*;
-use crate::entry::Atomic;
+use crate::entry::{Atomic, EffectStep};
 use crate::rig::payout;
 use crate::rows::DelegationKey;
 
@@ -58,6 +60,24 @@ impl Shards {
         assert!(self.step(Step::Routes(Sealed::new(routes))));
         assert!(self.apply(PARENT, Item::Receiving(Receiving::Accept(batch))));
         self.deliver_but(None);
+    }
+
+    fn answer(&mut self, key: EffectKey) {
+        let (worker, incarnation) = (NodeId(1), Incarnation(1));
+        let token = Token { worker, incarnation, shard: PARENT, term: 1, number: 1 };
+        let report = ClaimReport::new(token, key, Fate::Answered("paid".into()));
+        let claim = EffectStep::Claim { key, token, deduplication: None };
+        let time = WitnessedTime::agreed(self.rig(PARENT).now);
+        let steps = vec![claim, EffectStep::Report(report)];
+        assert!(self.apply(PARENT, Item::Effects { time, steps }));
+    }
+
+    fn settle(&mut self, entity: &Entity, id: EffectId) {
+        let parent = self.rig(PARENT);
+        let mut settles = parent.commit(entity);
+        settles.findings.settled.push((id, true));
+        let turn = parent.turn(&request(entity, "settle").subject, Ending::Commit(settles));
+        assert!(self.apply(PARENT, turn));
     }
 
     fn parked_in_child(&mut self) -> Vec<Option<Retry>> {
@@ -153,16 +173,43 @@ fn a_salvaged_child_runs_the_sends_and_outcomes_that_were_on_their_way() {
     (pays.effects, pays.sends) = (vec![payout()], vec![send(&moves, 1, None)]);
     let turn = parent.turn(&request(&moves, "pay").subject, Ending::Commit(pays));
     assert!(shards.apply(PARENT, turn));
-    let parent = shards.rig(PARENT);
-    let mut settles = parent.commit(&moves);
-    settles.findings.settled.push((EffectId::new(InvocationId::of(&moves, "pay"), 0), true));
-    let turn = parent.turn(&request(&moves, "settle").subject, Ending::Commit(settles));
-    assert!(shards.apply(PARENT, turn));
+    shards.settle(&moves, EffectId::new(InvocationId::of(&moves, "pay"), 0));
 
     let routes = SlotMap::unsplit(SHAPE.shards).with_split(Some(SPLIT));
     assert!(shards.step(Step::Salvage(SalvageStep::Begin(Sealed::new(routes)))));
     shards.end_salvage();
     assert_eq!(shards.parked_in_child(), [None, None]);
+}
+
+/// Until the parent reroutes, the outcome goes into its own queue, which the salvage brings along.
+#[test]
+fn a_child_that_has_lost_its_whole_log_is_told_each_outcome_once() {
+    for (is_answered, is_rerouted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut shards, moves) = (Shards::new(), entity_of(CHILD));
+        shards.rigs.iter_mut().for_each(|rig| rig.version = Version::RETOLD_OUTCOMES);
+        let parent = shards.rig(PARENT);
+        let pays = Commit { effects: vec![payout()], ..parent.commit(&moves) };
+        let turn = parent.turn(&request(&moves, "pay").subject, Ending::Commit(pays));
+        assert!(shards.apply(PARENT, turn));
+        let id = EffectId::new(InvocationId::of(&moves, "pay"), 0);
+        is_rerouted.then(|| shards.begin());
+        match is_answered {
+            true => shards.answer(EffectKey { shard: PARENT, id }),
+            false => shards.settle(&moves, id),
+        }
+        (!is_rerouted).then(|| shards.begin());
+        shards.finish();
+        assert_eq!(shards.parked_in_child(), [None]);
+
+        *shards.rig(CHILD) = Rig::of(CHILD, SHAPE);
+        let child = shards.rig(CHILD);
+        (child.version, child.term) = (Version::RETOLD_OUTCOMES, TERMS_PER_RECOVERY);
+        shards.apply(CHILD, Item::Sending(Sending::Epoch(Epoch(8))));
+        let routes = SlotMap::unsplit(SHAPE.shards).with_split(Some(SPLIT));
+        assert!(shards.step(Step::Salvage(SalvageStep::Begin(Sealed::new(routes)))));
+        shards.end_salvage();
+        assert_eq!(shards.parked_in_child(), [None], "{is_answered} {is_rerouted}");
+    }
 }
 
 /// A leader that was cut off begins a salvage once its view shows the split, and a recovery commits that.
