@@ -233,10 +233,12 @@ impl Cluster {
         if found.entries == expected { Ok(()) } else { Err(differs()) }
     }
 
+    /// One at a time, as a small door would refuse the same ones in every round.
     fn fill_index(&mut self) {
         let key = self.dated_key(0);
-        let rewrite =
-            |docket| Invocation::of_rewrite(entity_of(docket), &key).ok().map(Question::from);
-        self.ask(PATIENT, (0..self.record.dockets.count()).filter_map(rewrite));
+        for docket in 0..self.record.dockets.count() {
+            let rewrite = Invocation::of_rewrite(entity_of(docket), &key).ok();
+            self.ask(PATIENT, rewrite.map(Question::from));
+        }
     }
 }
