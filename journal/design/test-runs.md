@@ -412,21 +412,28 @@ The median fell from 150 to 120. The host held back the first two runs of the fi
 ## Every feature in one simulation
 
 A seed now costs 6.0 CPU seconds, or 4.2 with thin LTO for the host's own processor. The profile is flat: no function has over 4%, and the simulator's own code and virtual
-store have about 13% together. So 20,000 seeds need about 23 core-hours. The host's load was 100 to 200, and **only 1,268 fresh seeds were run**.
+store have about 13% together. So 20,000 seeds need about 23 core-hours. The host was shared, and **the table falls far short of that**.
 
 | Code | Fresh seeds | Failed | What became of them |
 | --- | --- | --- | --- |
 | `938f79ad` | 500 from 40000000 | 1 | In 40000344 [an outcome waited for its own effect](send-quota.md#two-turns-that-waited-for-what-they-had-brought-along). It is fixed |
 | `36a67622` with the quota's fix | 500 from 41000000 | 0 | |
-| The same | 268 with a tiny quota: every eleventh from 43000011 | 3 | All are open |
+| The same | 268 with a tiny quota: every eleventh from 43000011 | 3 | Two bugs of the product and one of the simulator, all fixed. The quota caused none |
+| `856e2bae` | 2,500 from 44000000 | 5 | Two are one of those bugs. Three are open |
+| The same with the three fixes | 500 from 44100000, with `--disasters lost-disks --with tariffs` | 2 | Both are open, and fail without the fixes too. Three seeds that pass had a lost outcome sent again |
 
-Those three pass on `938f79ad`, where they take another course. Only the first is traced, and the quota is not its cause.
+A seed takes another course in another build, so each of these shows its failure only in the build of its row.
 
-| Seed | Check | What it shows |
-| --- | --- | --- |
-| 43001463 | `Shared` | A shared entity is deleted, and another shard then loses the commit in which it heard of that. Once recovered, it tells all shards its old copy. They ignore it, but one keeps the message in its log for the 300 s of the audit, and erases nothing more. |
-| 43001364 | `Progress` | After two disasters and several deployments, an index never becomes complete. |
-| 43000374 | `Progress` | After lost disks, an effect stays pending although the bank is resumed. |
+| Seed | Check | Cause | State |
+| --- | --- | --- | --- |
+| 43001463 | `Shared` | [A deleted shared state outlived its erasure](../bugs/recovery/deleted-shared-state-outlives-its-erasure.md). | Fixed |
+| 43000374, 44001683, 44002458 | `Progress` | [A salvaged effect stayed pending](../bugs/recovery/salvaged-effect-stays-pending.md). The third was not traced, and passes with the fix. | Fixed |
+| 43001364 | `Progress` | The simulated operator filled an index with 30 calls at once, through a door for 16. The same ones got 429 in every round, and `twinrun each` would have repeated them. It now makes one at a time. | Fixed |
+| 44000758 | `Progress` | A child of five began on three keepers, as the others were down. Two of the three then restarted, one on an old disk. The status asks for `twinrun recover`, as the manual says, and the simulated operator has no such step for five replicas. | Open, in the simulator |
+| 44001132 | `Blame` | A keeper that had been frozen through a split logged a step of it out of turn, as it woke. It found its own item void and stepped down, and nothing else followed. Why it chose that step is not traced. | Open, harmless |
+| 44002302 | `Coins` | A call diverged after its inline payout had become unknown. The pouch's repair writes nothing for that finding, against the manual, so the later refusal refunded a coin that was never minted. The ledger's repair debits. | Open, in the simulator |
+| 44100461 | `Hold` | Two disks were lost while their shard was moving, and it healed by itself. So no recovery was ordered and no hold began, but the check expects one. | Open, in the simulator |
+| 44100398 | `Progress` | A second recovery listed a lost call again that the operator had discarded after the first. Why is not traced. | Open, a needless line |
 
 Ten planted bugs of the cures of losses were tried at `42c6bea8`, and each was caught. They were built into one binary, each behind a switch, and the same tests passed with none on.
 
