@@ -13,6 +13,8 @@ use crate::Location;
 use crate::succession::{self, Ends};
 use crate::timeline::Timeline;
 
+const FORMAT: u8 = 1;
+
 /// Another timeline has had the books of a restore since that was made.
 #[derive(Debug)]
 pub struct Overtaken(TimelineId);
@@ -34,7 +36,7 @@ impl std::fmt::Display for Overtaken {
 fn name(beginning: Beginning) -> Option<String> {
     match beginning {
         Beginning::Restore { backup: Seal(seal), kind: RestoreKind::Replacement, .. } => {
-            Some(format!("restore-{seal:016x}"))
+            Some(format!("restore-{FORMAT}-{seal:016x}"))
         }
         _ => None,
     }
