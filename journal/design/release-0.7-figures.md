@@ -3,11 +3,65 @@
 **The problem.** Many of this release's goals had never been measured on a quiet host, and its headline rested on two rounds.
 
 Each series had a fresh virtual machine with 32 cores, and builds from `cargo build --release`. Every run had default settings, a new seed and a real disk, and passed its audit.
-Rates are in thousands a second, and times in ms. A list has one figure for each run. "Over" means that over 1% of the calls were refused. `LOADS` stands for this, which passes unknown flags on to `twinrun bench`:
+Rates are in thousands a second, and times in ms. A list has one figure for each run. "Over" means that over 1% of the calls failed or were refused. `LOADS` stands for this, which passes unknown flags on to `twinrun bench`:
 
     testing/time-budget/loads.py target/release/twinrun
 
-`WHOLE` stands for `--workers 12 --accounts 1000000`. The stolen share is what other tenants took, from `/proc/stat`.
+`WHOLE` stands for `--workers 12 --accounts 1000000`. The stolen share is what other tenants took, from `/proc/stat`, over a whole run and not for each step.
+
+## Against release 0.5
+
+    LOADS WHOLE --seconds 4 --rate 150000,180000,210000,240000,270000,300000,330000
+
+Commit `1fe6e786`, with a fresh profile, took turns with release 0.5 for four rounds. Both had the same seed in each round. The new build's first round, in brackets, does not count.
+
+| Offered | p99 of 0.5 | p99 of the new build | µs for a call in 0.5 | In the new build |
+| --- | --- | --- | --- | --- |
+| 150 | 18.7, 15.2, 17.2, 15.6 | (22.7), 61.7, 12.7, 12.0 | 111, 107, 107, 104 | (122), 120, 119, 115 |
+| 180 | 18.9, 18.7, 18.3, 16.3 | (22.8), 14.3, 15.1, 13.0 | 102, 98, 99, 94 | (110), 107, 107, 102 |
+| 210 | 22.4, 31.7, 28.8, 18.0 | (28.0), 18.6, 15.7, 14.6 | 96, 93, 94, 87 | (100), 100, 98, 95 |
+| 240 | 49.7, 49.4, 49.7, 20.4 | (34.3), 19.3, 17.9, 16.3 | 91, 87, 86, 81 | (93), 90, 89, 88 |
+| 270 | over, over, over, 71 | (over), 21.2, 20.7, 20.7 | 85, 84, 82, 80 | (89), 85, 86, 83 |
+| 300 | over, over, over, 51 | (over), 29, 207, 22 | 81, 82, 79, 75 | (86), 81, 80, 79 |
+| 330 | over in all | (over), over, over, 27 | 89, 80, 84, 74 | (93), 79, 87, 74 |
+| Committed of 330 | 242, 277, 268, 316 | (245), 321, 290, 328 | | |
+| Stolen, in % | 1.2, 2.0, 2.6, 0.1 | (5.4), 0.6, 0.4, 0.1 | | |
+
+**The new build held 240 within 20 ms in each round that counts, against 180, 180, 180 and 210. The goal was twice the old rate, and is missed.**
+Release 0.5 lost more to other tenants, and in the one round that was quiet for both, it missed 240 by only 0.4 ms.
+
+The p99 of 62 at 150 was the generator's, which sent 51 ms late in that step. We do not know why. The 207 at 300 came with 12,436 refusals, and the counted rounds refused nothing below 300.
+
+## 40 million accounts
+
+    LOADS --workers 12 --accounts 40000000 --rate RATE --seconds 300 --kill nobody
+    LOADS --workers 12 --accounts 40000000 --rate 120000 --seconds 75 --kill keeper-1 --kill-at 20 --restart-after 10
+
+These are single runs of `1fe6e786`, with undated keys and all history kept. `--kill nobody` only has each second's p99 printed. No call failed in any of them.
+
+| Offered | p50, p99 and p99.9 | Seconds with a p99 over 20 | The worst second | µs for a call | The keepers' memory and disk, in GB | Stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| 150 for 5 minutes | 9.5, **63**, 196 | 106 of 300 | 803 | 129 | 17.3, 64.5 | 0.4% |
+| 120 for 5 minutes | 7.5, **23**, 97 | 30 of 300 | 239 | 144 | 17.2, 58.2 | 0.0% |
+| 120 for 75 s, with a keeper killed and restarted | 8.0, 68, 249 | 19 of 75 | 297 | 127 | 17.4, 33.8 | 0.0% |
+
+We expected 150 to hold 20 ms, and **neither rate did.** Most slow seconds come in spells about 40 s apart, as [the disk's](slow-spells.md) do, but these runs did not sample the disk.
+
+The second of the kill had a p99 of 40, and that of the restart 297. The longest wait was 381 ms. The keeper passed `/healthz` 12 s after its start, and the seconds in between had 15 to 61. A later spell had up to 160.
+
+## Overload and HTTP batches
+
+    LOADS WHOLE --seconds 4 --rate 1000000
+    LOADS WHOLE --seconds 4 --http --batches --rate 150000,180000,210000,240000
+
+These are of `1fe6e786`, with at most 0.3% stolen. Offered 1,000, it committed 386, 402 and 357, and refused the rest. The answered calls had a p99 of 67, 92 and 69, where the goal was 100.
+That leaves out the first second. The generator did not keep up throughout: its own lag had a p99 of 156, 348 and 258.
+
+| Batches | 150 | 180 | 210 | 240 |
+| --- | --- | --- | --- | --- |
+| p99 | 17.3, 18.3, 17.7 | 20.2, 19.1, 21.1 | 25, 27, 30 | 32, 33, 75 |
+
+No batched call was refused. They held 150, 180 and 150 within 20 ms, which misses the goal of 90% of the Rust client's rate.
 
 ## Against release 0.5, earlier in the day
 
@@ -46,7 +100,7 @@ These are of `938f79ad`, with at most 0.2% stolen. No call failed. The goal of e
 | `atomic` | 60 | 16, 13, 13 | **28, 23, 22** | 266, 258, 256 |
 | `cards` | 60 | 47, 16, 14 | **352, 34, 34** | 384, 358, 347 |
 
-The first run of `cards` is not traced.
+The first run of `cards` is not traced. At 40, commit `1fe6e786` had a p99 of 16.3, 15.0 and 15.8, with nothing stolen.
 
 Indexes were to cost `halvard` under 1%. The commits before and after them took turns for six rounds, with at most 0.7% stolen. Both were built with `RUSTC_WRAPPER=`, as the profile of that time fitted only the first.
 
