@@ -421,6 +421,7 @@ store have about 13% together. So 20,000 seeds need about 23 core-hours. The hos
 | The same | 268 with a tiny quota: every eleventh from 43000011 | 3 | Two bugs of the product and one of the simulator, all fixed. The quota caused none |
 | `856e2bae` | 2,500 from 44000000 | 5 | Two are one of those bugs. Three are open |
 | The same with the three fixes | 500 from 44100000, with `--disasters lost-disks --with tariffs` | 2 | Both are open, and fail without the fixes too. Three seeds that pass had a lost outcome sent again |
+| The same | 2,500 from 44002500 | 0 | |
 
 A seed takes another course in another build, so each of these shows its failure only in the build of its row.
 
@@ -443,3 +444,21 @@ Ten planted bugs of the cures of losses were tried at `42c6bea8`, and each was c
 | `lost-key-runs`, `lost-key-cancelled`, `lost-denial-stands`, `declaration-revived` | 2, 1, 1 and 1 of the cases in `lost_keys.rs` |
 | `declaration-renewed`, `cold-start-unchecked`, `cold-start-unlogged` | The cases that their patches name |
 | `unarchived-effects` | The 12 fixed seeds with an archive |
+
+## The independent record of release 0.7
+
+An independent tester (a model) listed the promises, and wrote a checker that shares no code with the product. Its eleven scenarios run TypeScript handlers on real processes, with three and five replicas.
+They cover kills, pauses, cuts, old and empty disks, clones, corrupt machines, lost zones, resizing, overload, the quota, erasure, a restore, two promotions of a standby and three forced recoveries.
+
+| Code | Requests | Commits | Payouts | Faults | Broken promises | Planted errors caught |
+| --- | --- | --- | --- | --- | --- | --- |
+| `938f79ad` | 490,845 | 176,385 | 13,377 | 217 | 0 | 36 of 36 |
+| `1fe6e786` | 531,207 | 227,872 | 17,630 | 323 | 0 | 36 of 36 |
+| `7792389a`, after the last fixes | 532,728 | 242,721 | 18,728 | 299 | 0 | 36 of 36 |
+
+A reviewer found two of the checker's excuses too wide, and a second tester narrowed them for the last row. It still does not match a torn send to the shard and position of its `lost` line.
+The record has no loss of power, S3, backup, upgrade, second loss or wrong clock, and only about 250 operations a second outside its floods.
+
+That gap mattered. A tester who aimed only at repeated restores found [a double payout and a wrong list](../bugs/recovery/cut-dated-ahead-hides-a-successor.md) within minutes, in code that this record had passed.
+
+With five replicas on five keepers and on six, none of 16 single and double faults stopped a shard, and the longest wait was 0.6 s. A zone that is lost while another keeper restarts takes three of five replicas, and does stop it.
