@@ -169,11 +169,14 @@ async fn known_issue_a_corrected_build_can_be_tried_while_an_effect_of_the_first
     let (lab, corrected) = with_a_trial_to_correct().await;
     operate(&lab, "service pause bank").await;
     // The active build lacks the handler, and gets the call if the trial's workers seem to be down.
-    let announce = Invocation::new("till/a".parse().unwrap(), "announce", "k", &()).unwrap();
-    eventually("the trial runs it", async || {
-        lab.client.invoke::<()>(announce.clone()).await.is_ok()
-    })
-    .await;
+    // A share is drawn by its build's ID, so one till alone would lie in it for one build in a hundred.
+    for till in ["till/a", "till/b", "till/c", "till/d"] {
+        let announce = Invocation::new(till.parse().unwrap(), "announce", "k", &()).unwrap();
+        eventually("the trial runs it", async || {
+            lab.client.invoke::<()>(announce.clone()).await.is_ok()
+        })
+        .await;
+    }
     await_payout(&lab).await;
     let is_allowed = choose(&lab, &corrected, Deployment::Try(1)).await;
     assert!(choose(&lab, &corrected, Deployment::Try(100)).await);
